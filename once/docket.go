@@ -26,11 +26,11 @@ type Docket[T, U any] struct {
 
 // DocketRules must be deterministic, as [App.Run] must.
 type DocketRules[T any] struct {
-	// Merge takes a client's change into the terms, which are zero if there are none yet. A change may come twice, or
+	// Merge takes a client's change into the Terms, which are zero if there are none yet. A change may come twice, or
 	// after a later one. An error refuses it with a [*ConflictError], and the client is shown its text.
-	Merge func(terms, change *T) error
-	// Judge says what terms mean to the library. See [Filed.RestoredAt].
-	Judge func(terms *T, restoredAt time.Time) Standing
+	Merge func(into Filed[T], change *T) error
+	// Judge says what terms mean to the library.
+	Judge func(Filed[T]) Standing
 }
 
 // Standing is what a docket's terms mean to the library.
@@ -51,6 +51,8 @@ type Filed[T any] struct {
 	// RestoredAt is zero unless a cell that has had the tenant was restored. No action log shows a change, so
 	// any that is dated before then may have been lost. None that is dated later has been.
 	RestoredAt time.Time
+	// Subject is that of [Standing.Subject], or for a task its own. A cut-off cancels the tasks under terms that it leaves Stopped.
+	Subject Subject
 }
 
 // Tallied is a docket's tally. It is zero if no task has set one.
@@ -63,6 +65,7 @@ type Tallied[U any] struct {
 // AnyDocket is a [Docket] of any types.
 type AnyDocket interface {
 	table() string
+	judge(*wire.DocketReading) (stops bool, subject string)
 	revise(change []byte, of *wire.DocketReading, now time.Time) (docket.Verdict, error)
 }
 
@@ -95,7 +98,9 @@ func (d *Docket[T, U]) Claim(plan *Plan, key string) { plan.claim(d.claimOf(key)
 
 // Terms returns those that held at the task's place in the serial order. It waits for no other task.
 func (d *Docket[T, U]) Terms(t *Task, key string) (Filed[T], error) {
-	return readPart(t, d.claimOf(key), t.task.Terms, filedIn[T])
+	filed, err := readPart(t, d.claimOf(key), t.task.Terms, filedIn[T])
+	filed.Subject = t.Subject()
+	return filed, err
 }
 
 // Tally returns [ErrNotYet] until the earlier tasks that claim the key are done with it. Call it before SetTally.
@@ -127,6 +132,7 @@ func filedIn[T any](reading *wire.DocketReading) (filed Filed[T], err error) {
 	if reading.RestoredMs != 0 {
 		filed.RestoredAt = time.UnixMilli(reading.RestoredMs).UTC()
 	}
+	filed.Subject = subjectOf(reading.Subject)
 	filed.Terms, err = decodeOrZero[T](reading.Terms)
 	return filed, err
 }
@@ -158,7 +164,7 @@ func (d *Docket[T, U]) SetTally(t *Task, key string, under Filed[T], tally *U) {
 	if err != nil {
 		t.task.Misused("a tally of " + d.state + " can't be encoded so that it is read back unchanged, or takes over 32 KiB")
 	}
-	keptFromMS := d.rules.Judge(under.Terms, under.RestoredAt).keptFromMS(t.AdmittedAt())
+	keptFromMS := d.rules.Judge(under).keptFromMS(t.AdmittedAt())
 	t.task.Change(engine.Change{Claim: index, Value: docket.TallyChange(encoded, keptFromMS)})
 }
 
@@ -183,14 +189,21 @@ func (d *Docket[T, U]) revise(encoded []byte, of *wire.DocketReading, now time.T
 	if err = cmp.Or(err, changeErr); err != nil {
 		return verdict, err
 	}
-	if refusal := d.rules.Merge(filed.Terms, change); refusal != nil {
+	if refusal := d.rules.Merge(filed, change); refusal != nil {
 		text := cmp.Or(refusal.Error(), "the change is refused")
 		return docket.Verdict{Refusal: text[:min(len(text), maxRefusalBytes)]}, nil
 	}
-	standing := d.rules.Judge(filed.Terms, filed.RestoredAt)
+	standing := d.rules.Judge(filed)
 	verdict = docket.Verdict{KeptFromMS: standing.keptFromMS(now), Stops: standing.Stopped, Subject: standing.Subject}
 	verdict.Terms, err = encode(filed.Terms)
 	return verdict, err
+}
+
+func (r *rules[R]) Stops(state string, of *wire.DocketReading) (stops bool) {
+	if i := slices.IndexFunc(r.Dockets, func(d AnyDocket) bool { return d.table() == state }); i >= 0 {
+		stops, _ = r.Dockets[i].judge(of)
+	}
+	return stops
 }
 
 func (r *rules[R]) Revise(state string, change []byte, of *wire.DocketReading, nowMS int64) (verdict docket.Verdict) {

@@ -87,7 +87,7 @@ func (d *Docket[T, U]) judge(reading *wire.DocketReading) (stops bool, subject s
 	defer contain("Judge", nil)
 	stops = true
 	if filed, err := filedIn[T](reading); err == nil {
-		standing := d.rules.Judge(filed.Terms, filed.RestoredAt)
+		standing := d.rules.Judge(filed)
 		stops, subject = standing.Stopped, standing.Subject
 	}
 	return stops, subject

@@ -49,10 +49,10 @@ func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error
 // lackFor returns why the prescription does not cover the order, or "". It tells nothing of another patient's.
 func (c course) lackFor(o order, admittedAt time.Time) string {
 	terms := c.Terms.Terms
-	switch status := statusOf(c.Terms, c.RestoredAt); {
+	switch status := statusOf(c.Filed); {
 	case terms == nil:
 		return "unknown"
-	case terms.Patient != o.patient:
+	case terms.Patient != o.patient && !slices.Contains(c.Subject.Linked, terms.Patient):
 		return "for another patient"
 	case drugcode.Canonical(terms.Drug) != o.chartedDrug():
 		return "for another drug"

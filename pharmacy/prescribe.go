@@ -74,6 +74,8 @@ type Prescription struct {
 	Why        string `json:"why,omitempty"`
 	// HeldSinceRestore is set if only a restore holds it. Terms or a status as of that time or later end that.
 	HeldSinceRestore time.Time `json:"held_since_restore,omitzero"`
+	// Discharged says that its patient's discharge has stopped it.
+	Discharged bool `json:"discharged,omitempty"`
 	// Doses counts those that have been released under it.
 	Doses int64 `json:"doses"`
 	// Unsettled says that it is held or stopped, but that a dose may yet leave: its cabinet call is out or in doubt.
@@ -120,11 +122,8 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	}
 	revision.Wait = wait
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
-	if errors.Is(err, once.ErrTooNew) {
-		err = &once.ConflictError{Why: "as_of is too far ahead"}
-	}
 	if err != nil {
-		return nil, err
+		return nil, tooFarAhead("as_of", err)
 	}
 	return ShowPrescription(c.Hospital, c.ID, reading), nil
 }
@@ -169,13 +168,13 @@ func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, i
 
 // ShowPrescription returns what a door shows of a reading.
 func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescription, stored.Course]) *Prescription {
-	said, status := r.Terms.Status, statusOf(r.Terms, r.RestoredAt)
+	said, status := r.Terms.Status, statusOf(r.Filed)
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
 		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
 		Created: r.Revised && r.Revision == 1,
 	}
-	if status != said.GetKind() {
+	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt
 	}
 	if t := r.Terms.Terms; t != nil {

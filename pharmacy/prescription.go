@@ -18,12 +18,16 @@ import (
 // prescriptions has what the senders have said of each, and the course of doses that it has led to.
 var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf})
 
+type filed = once.Filed[stored.Prescription]
+
 // maxCourse bounds the time from a start to an end. A prescription that has no terms is kept for so long.
 const maxCourse = settings.MaxCourse
 
 // merge gives the same prescription for the same messages, in whatever order and however often they come.
-func merge(p, change *stored.Prescription) error {
-	if p.Terms != nil && len(change.Patients) > 0 && !slices.Contains(change.Patients, p.Terms.Patient) {
+func merge(filed filed, change *stored.Prescription) error {
+	p := filed.Terms
+	isItsPatient := func(id string) bool { return id == p.Terms.Patient || slices.Contains(filed.Subject.Linked, id) }
+	if p.Terms != nil && len(change.Patients) > 0 && !slices.ContainsFunc(change.Patients, isItsPatient) {
 		return errors.New("that prescription is for another patient, and was not changed")
 	}
 	if status := change.Status; status != nil && (p.Status == nil || outranks(status, p.Status)) {
@@ -34,15 +38,16 @@ func merge(p, change *stored.Prescription) error {
 	case terms == nil:
 		return nil
 	case held == nil:
-		p.Terms, p.LastEndNs = terms, terms.End.Ns
-	case terms.Patient != held.Patient || drugcode.Canonical(terms.Drug) != drugcode.Canonical(held.Drug):
+		p.Terms, p.FirstStartNs = terms, terms.Start.Ns
+	case !isItsPatient(terms.Patient) || drugcode.Canonical(terms.Drug) != drugcode.Canonical(held.Drug):
 		return errors.New("that prescription is for another patient or drug; stop it, and give the new one an id of its own")
 	case terms.AsOf.Ns > held.AsOf.Ns:
 		p.Terms = terms
 	case terms.AsOf.Ns == held.AsOf.Ns && !sameTerms(terms, held):
 		return errors.New("that prescription has other terms at the same as_of; give a change a later one")
 	}
-	p.LastEndNs = max(p.LastEndNs, terms.End.Ns)
+	p.FirstStartNs, p.LastEndNs = min(p.FirstStartNs, terms.Start.Ns), max(p.LastEndNs, terms.End.Ns)
+	p.Discharged = isDischarged(filed) && (p.Discharged || p.Terms != held && held != nil) // New terms may outlast the discharge.
 	return nil
 }
 
@@ -60,18 +65,28 @@ func sameTerms(a, b *stored.Terms) bool {
 		a.EveryS == b.EveryS && a.EarlyS == b.EarlyS && a.MaxDoses == b.MaxDoses
 }
 
+// isDischarged goes by its earliest start, so that no later terms can revive it.
+func isDischarged(f filed) bool {
+	return f.Terms.Discharged || f.Terms.Terms != nil && time.Unix(0, f.Terms.FirstStartNs).Before(f.Subject.CutOff)
+}
+
 // statusOf takes a prescription for held if nothing has been said of it since a restore, which may have lost its stop.
-func statusOf(p *stored.Prescription, restoredAt time.Time) stored.Status_Kind {
+func statusOf(f filed) stored.Status_Kind {
+	p := f.Terms
+	if isDischarged(f) {
+		return stored.Status_STOPPED
+	}
 	lastWord := time.Unix(0, max(p.Terms.GetAsOf().GetNs(), p.Status.GetAsOf().GetNs()))
-	if lastWord.Before(restoredAt) {
+	if lastWord.Before(f.RestoredAt) {
 		return max(p.Status.GetKind(), stored.Status_HELD)
 	}
 	return p.Status.GetKind()
 }
 
 // standingOf keeps even a stopped prescription until the last of its ends. Otherwise a resend of its terms would start it anew.
-func standingOf(p *stored.Prescription, restoredAt time.Time) once.Standing {
-	standing := once.Standing{Stopped: statusOf(p, restoredAt) != stored.Status_ACTIVE, Ends: time.Unix(0, p.LastEndNs), Subject: p.Terms.GetPatient()}
+func standingOf(f filed) once.Standing {
+	p := f.Terms
+	standing := once.Standing{Stopped: statusOf(f) != stored.Status_ACTIVE, Ends: time.Unix(0, p.LastEndNs), Subject: p.Terms.GetPatient()}
 	if p.Terms == nil {
 		standing.Lasts = maxCourse
 	}

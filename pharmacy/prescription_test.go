@@ -20,7 +20,7 @@ func merged(t *testing.T, changes ...Change) *stored.Prescription {
 	for _, c := range changes {
 		c.ID = "rx"
 		r, err := c.Revision()
-		if err = errors.Join(err, merge(p, r.Change)); err != nil {
+		if err = errors.Join(err, merge(filed{Terms: p}, r.Change)); err != nil {
 			t.Fatal(err)
 		}
 	}

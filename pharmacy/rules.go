@@ -46,6 +46,7 @@ var App = &once.App[order]{
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",
 	},
 
+	Subjects:    once.Subjects[order]{Histories: []once.AnyTable{chart}, As: order.forPatient},
 	Dockets:     []once.AnyDocket{prescriptions},
 	Overridable: []string{doseLimit, interaction, tooSoon},
 	CheckResend: refuseNextDose,

@@ -39,6 +39,7 @@ func open(server *once.Server[pharmacy.Request]) error {
 		return service.Outlook(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), once.PreferredWait(r))
 	})
 	routePrescriptions(service)
+	routePatients(service)
 
 	tables := settings.Sections.Of(server)
 	vocabularies, err := intake.Compile(tables.Vocabularies)

@@ -15,13 +15,11 @@ func routePrescriptions(service pharmacy.Service) {
 	// put reads the body into the part of the change that it has.
 	put := func(r *http.Request, grant once.Grant, read func(any) error, change pharmacy.Change, part any) (any, error) {
 		change.Hospital, change.ID = r.PathValue("hospital"), r.PathValue("prescription")
-		if err := service.MayChange(grant, change); err != nil {
+		if err := readIf(service.MayChange(grant, change), read, part); err != nil {
 			return nil, err
 		}
-		if err := read(part); err != nil {
-			return nil, err
-		}
-		return answerWith(service.Change(r.Context(), grant, change, once.PreferredWait(r)))
+		p, err := service.Change(r.Context(), grant, change, once.PreferredWait(r))
+		return answerWith(p, err == nil && p.Unsettled), err
 	}
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}", get)
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}/status", get)
@@ -35,9 +33,9 @@ func routePrescriptions(service pharmacy.Service) {
 	})
 }
 
-func answerWith(p *pharmacy.Prescription, err error) (any, error) {
-	if err == nil && p.Unsettled {
-		return once.Accepted{Answer: p}, nil
+func answerWith(shown any, isUnfinished bool) any {
+	if isUnfinished {
+		return once.Accepted{Answer: shown}
 	}
-	return p, err
+	return shown
 }

@@ -37,6 +37,9 @@ func ShowPrescription(hospital, id string, reading *wire.DocketReading) (*pharma
 	if reading.RestoredMs != 0 {
 		r.RestoredAt = time.UnixMilli(reading.RestoredMs).UTC()
 	}
+	if latest := reading.Subject.GetLatest(); latest != nil {
+		r.Subject.CutOff = time.Unix(0, latest.AtNs)
+	}
 	err := errors.Join(r.Terms.UnmarshalBinary(reading.Terms), r.Tally.UnmarshalBinary(reading.Tally))
 	shown := pharmacy.ShowPrescription(hospital, id, r)
 	shown.Unsettled = reading.Busy && shown.Status != pharmacy.Active

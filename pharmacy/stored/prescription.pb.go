@@ -80,6 +80,9 @@ type Prescription struct {
 	Status *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// The latest end that any of its terms has had, in Unix nanoseconds.
 	LastEndNs int64 `protobuf:"varint,3,opt,name=last_end_ns,json=lastEndNs,proto3" json:"last_end_ns,omitempty"`
+	// The earliest start likewise, and whether a discharge had stopped it when its terms last came.
+	FirstStartNs int64 `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
+	Discharged   bool  `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
 	// Only a change has these: see pharmacy.Change.
 	Patients      []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -135,6 +138,20 @@ func (x *Prescription) GetLastEndNs() int64 {
 		return x.LastEndNs
 	}
 	return 0
+}
+
+func (x *Prescription) GetFirstStartNs() int64 {
+	if x != nil {
+		return x.FirstStartNs
+	}
+	return 0
+}
+
+func (x *Prescription) GetDischarged() bool {
+	if x != nil {
+		return x.Discharged
+	}
+	return false
 }
 
 func (x *Prescription) GetPatients() []string {
@@ -433,11 +450,15 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x9c\x01\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xe4\x01\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
-	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12\x1b\n" +
+	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12%\n" +
+	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
+	"\n" +
+	"discharged\x18\xbb\x04 \x01(\bR\n" +
+	"discharged\x12\x1b\n" +
 	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\"\x93\x02\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +

@@ -44,6 +44,25 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Discharged {
+		i--
+		if m.Discharged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FirstStartNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStartNs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Patients) > 0 {
 		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Patients[iNdEx])
@@ -351,6 +370,12 @@ func (m *Prescription) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstStartNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStartNs))
+	}
+	if m.Discharged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -617,6 +642,45 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Patients = append(m.Patients, stringValue)
 			iNdEx = postIndex
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStartNs", wireType)
+			}
+			m.FirstStartNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStartNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discharged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Discharged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

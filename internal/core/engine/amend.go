@@ -52,10 +52,12 @@ func (e *Engine) amend(incident *wire.Incident) {
 		} else {
 			e.dockets.Amend(e.stateKey(tenant, claim), incident)
 		}
-		for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
-			reader := e.claimant(c)
-			reader.StaleReads = true
-			e.wake(reader)
+		for _, read := range append(e.linkedNow(tenant, claim), claim) {
+			for c := range e.lanes.Queue(e.claimLane(tenant, read)) {
+				reader := e.claimant(c)
+				reader.StaleReads = true
+				e.wake(reader)
+			}
 		}
 	}
 }

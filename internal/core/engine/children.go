@@ -36,7 +36,7 @@ func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool 
 	if parent.Request != nil {
 		said = programOf(e.rules, parent).Particulars()
 	}
-	return child.Match(name, said) != identity.NoMatch
+	return e.linked(parent.Tenant, child).Match(name, said) != identity.NoMatch
 }
 
 // otherNames has none for a task, which may share such a name with its own parent.
@@ -102,7 +102,7 @@ func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found family)
 		for _, id := range e.nameEntry(cancel.Tenant, name).Children {
 			switch child := e.underID(cancel.Tenant, id); {
 			case child.Request == nil:
-			case e.contestFor(name, &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
+			case e.contestFor(cancel.Tenant, name, &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
 				found.meant = append(found.meant, strings.Clone(id))
 			case e.IsRunning(cancel.Tenant, id):
 				found.othersRun = true

@@ -10,7 +10,7 @@ func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel, entry *wire.N
 	if task.Request == nil {
 		return e.rules.Contradict(task.Particulars, cancel.Particulars)
 	}
-	return !e.contestFor(SendersID(cancel.Id), task, entry.Rivals).IsMeantBy(cancel.Particulars)
+	return !e.contestFor(cancel.Tenant, SendersID(cancel.Id), task, entry.Rivals).IsMeantBy(cancel.Particulars)
 }
 
 // keepRival is for a request that is refused because the task has its id.
@@ -19,21 +19,21 @@ func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) 
 		return
 	}
 	entry := e.nameEntry(admit.Tenant, admit.Id)
-	if e.contestFor(admit.Id, task, entry.Rivals).IsNewRival(program) {
+	if e.contestFor(admit.Tenant, admit.Id, task, entry.Rivals).IsNewRival(program) {
 		entry.Rivals = append(entry.Rivals, &wire.Sending{Door: admit.Door, Request: admit.Request})
 		e.fileNameEntry(admit.Tenant, admit.Id, entry)
 	}
 }
 
-func (e *Engine) contestFor(id string, task *wire.Task, rivals []*wire.Sending) identity.Contest {
+func (e *Engine) contestFor(tenant, id string, task *wire.Task, rivals []*wire.Sending) identity.Contest {
 	sendings := append([]*wire.Sending{{Request: task.Request}}, task.Resends...)
-	return identity.Contest{ID: id, Sendings: e.requestsOf(sendings), Rivals: e.requestsOf(rivals)}
+	return identity.Contest{ID: id, Sendings: e.requestsOf(tenant, sendings), Rivals: e.requestsOf(tenant, rivals)}
 }
 
-func (e *Engine) requestsOf(sendings []*wire.Sending) (requests []identity.Request) {
+func (e *Engine) requestsOf(tenant string, sendings []*wire.Sending) (requests []identity.Request) {
 	for _, sending := range sendings {
 		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
-		requests = append(requests, program)
+		requests = append(requests, e.linked(tenant, program))
 	}
 	return requests
 }

@@ -41,7 +41,7 @@ func (e *Engine) meetEarlier(key taskKey, at ondisk.Stored, program Program) (*w
 	switch {
 	case overtaking == nil:
 		return e.cancellationOfParents(key.tenant, program), Accepted
-	case program.Match(SendersID(key.id), overtaking.Particulars) == identity.NoMatch:
+	case e.linked(key.tenant, program).Match(SendersID(key.id), overtaking.Particulars) == identity.NoMatch:
 		return nil, Taken // As it would be if the cancelled task had arrived.
 	}
 	return overtaking.Cancellation, Accepted

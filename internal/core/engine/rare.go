@@ -11,6 +11,7 @@ type rareTask struct {
 	Cancellation              *wire.Signature
 	Particulars               []string
 	NameEntry                 *wire.NameEntry
+	Subject                   *wire.Subject
 	Overriding                *wire.Overriding
 	RanAt                     *wire.Seat
 	BroughtBy                 uint64

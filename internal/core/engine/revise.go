@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -36,6 +37,9 @@ func (e *Engine) revise(r *wire.Revise) Receipt {
 	case e.checkDate(r.Tenant, r.DatedNs) == TooNew:
 		return Receipt{Refusal: TooNew, TimelyUS: r.DatedNs/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
+	if r.State == subjects.Table {
+		return e.reviseSubject(r)
+	}
 	before := e.ReadDocket(r.Tenant, claim)
 	verdict := e.rules.Revise(r.State, r.Change, before, e.state.NowMs)
 	switch {
@@ -51,20 +55,25 @@ func (e *Engine) revise(r *wire.Revise) Receipt {
 			e.stop(task.saved(), &wire.Cancel{By: r.By, Door: r.Door, Why: r.Why})
 		}
 	}
+	e.storeRevision(r, claim, verdict)
+	after := e.ReadDocket(r.Tenant, claim)
+	after.Revised = true
+	return Receipt{Record: wire.Marshal(after)}
+}
+
+func (e *Engine) storeRevision(r *wire.Revise, claim planning.Claim, verdict docket.Verdict) {
 	var holders []uint64
 	for c := range e.lanes.Queue(e.claimLane(r.Tenant, claim)) {
 		holders = append(holders, e.lanes.PositionOf(c))
 	}
 	e.dockets.Revise(e.stateKey(r.Tenant, claim), verdict, e.Moves(r.Tenant), holders)
+	subjects.NoteWrite(e.state, r.Tenant, claim)
 	if e.homes.Tenancy(r.Tenant).GetMove() != nil { // Its sweep may have passed the docket, which then goes with this record.
-		e.fileNameEntry(r.Tenant, r.State+"/"+r.Key, &wire.NameEntry{Revised: &wire.DocketName{State: r.State, Key: r.Key}})
+		e.fileNameEntry(r.Tenant, claim.State+"/"+claim.Key, &wire.NameEntry{Revised: &wire.DocketName{State: claim.State, Key: claim.Key}})
 	}
 	e.trail.File(&wire.Event{
 		Action: wire.Event_CHANGED, What: r.What, By: r.By, Door: r.Door, Why: r.Why, Tenant: r.Tenant, Subject: verdict.Subject, Id: docket.TrailID(claim),
 	}, e.trailTime())
-	after := e.ReadDocket(r.Tenant, claim)
-	after.Revised = true
-	return Receipt{Record: wire.Marshal(after)}
 }
 
 // claimantsOf returns the tasks that have yet to let go of a stored value.
@@ -81,7 +90,8 @@ func (e *Engine) claimantsOf(tenant string, claim planning.Claim) (tasks []liveT
 
 // ReadDocket returns one as it is now. It changes nothing.
 func (e *Engine) ReadDocket(tenant string, claim planning.Claim) *wire.DocketReading {
-	reading := e.dockets.Read(tenant, e.stateKey(tenant, claim))
+	reading, subject := e.dockets.Read(tenant, e.stateKey(tenant, claim))
+	reading.Subject, reading.Busy = e.subjects.Standing(tenant, subject), claim.State == subjects.Table && e.isSubjectBusy(tenant, claim.Key)
 	for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
 		reading.Busy = reading.Busy || !e.claimant(c).canFail()
 	}

@@ -54,6 +54,8 @@ type filed struct {
 // A Selection is some of the entries of one history.
 type Selection struct {
 	Key string
+	// Linked has the keys of other histories, which only Read takes with it. It then puts all in order of admission.
+	Linked []string
 	// Tags is nil for all of them.
 	Tags []string
 	// Only the entries of tasks that were admitted after SinceMS are selected.
@@ -70,7 +72,11 @@ func (r *Reader) Read(s Selection, position uint64) (history []byte) {
 // AppendRead appends what Read returns.
 func (r *Reader) AppendRead(history []byte, s Selection, position uint64) []byte {
 	found := slices.DeleteFunc(r.search(s), func(entry filed) bool { return entry.Position > position })
-	slices.SortFunc(found, compareEntries)
+	if len(s.Linked) == 0 {
+		slices.SortFunc(found, compareEntries)
+	} else {
+		slices.SortFunc(found, compareAcrossKeys)
+	}
 	bytes := 0
 	for i := range found {
 		bytes += len(found[i].encoded)
@@ -89,10 +95,30 @@ func compareEntries(a, b filed) int {
 	return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.slot, b.slot))
 }
 
+// compareAcrossKeys can't go by positions, which a move takes away.
+func compareAcrossKeys(a, b filed) int {
+	return cmp.Or(cmp.Compare(a.AdmittedMS, b.AdmittedMS), cmp.Compare(a.ID, b.ID), compareEntries(a, b))
+}
+
 // search returns the selected entries in no order. The slice is valid until the next search.
 func (r *Reader) search(s Selection) []filed {
 	clear(r.found)
 	r.found, r.retracted = r.found[:0], r.retracted[:0]
+	r.gather(&s)
+	for _, key := range s.Linked {
+		r.gather(&Selection{Key: key, Tags: s.Tags, SinceMS: s.SinceMS})
+	}
+	if len(r.retracted) == 0 {
+		return r.found
+	}
+	slices.Sort(r.retracted)
+	return slices.DeleteFunc(r.found, func(entry filed) bool {
+		_, retracted := slices.BinarySearch(r.retracted, entry.slot)
+		return retracted
+	})
+}
+
+func (r *Reader) gather(s *Selection) {
 	after := r.lastSlotUntil(s.SinceMS)
 	if s.Tags == nil {
 		for item := range r.log.InGroup(s.Key, after) {
@@ -107,14 +133,6 @@ func (r *Reader) search(s Selection) []filed {
 			r.take(&item, s.SinceMS)
 		}
 	}
-	if len(r.retracted) == 0 {
-		return r.found
-	}
-	slices.Sort(r.retracted)
-	return slices.DeleteFunc(r.found, func(entry filed) bool {
-		_, retracted := slices.BinarySearch(r.retracted, entry.slot)
-		return retracted
-	})
 }
 
 func (r *Reader) take(item *archive.Item, sinceMS int64) {

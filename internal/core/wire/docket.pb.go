@@ -146,9 +146,11 @@ type Docket struct {
 	// When its retention begins.
 	KeptFromMs int64 `protobuf:"varint,3,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
 	// The terms that tasks in flight still go by, oldest first.
-	Former        []*FormerTerms `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
-	Amendments    []*Amendment   `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
-	Revision      *Revision      `protobuf:"bytes,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Former     []*FormerTerms `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
+	Amendments []*Amendment   `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	Revision   *Revision      `protobuf:"bytes,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Whom its terms are about.
+	Subject       string `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Docket) GetRevision() *Revision {
 		return x.Revision
 	}
 	return nil
+}
+
+func (x *Docket) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // FormerTerms hold for the tasks up to a position.
@@ -406,7 +415,9 @@ type DocketReading struct {
 	// A task that claims it has a call out, or in doubt.
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// It answers a Revise that has altered the terms.
-	Revised       bool `protobuf:"varint,7,opt,name=revised,proto3" json:"revised,omitempty"`
+	Revised bool `protobuf:"varint,7,opt,name=revised,proto3" json:"revised,omitempty"`
+	// The standing of the subject that its terms are about.
+	Subject       *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +501,13 @@ func (x *DocketReading) GetRevised() bool {
 	return false
 }
 
+func (x *DocketReading) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
 // DocketName is a docket's table and key.
 type DocketName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +565,7 @@ var File_docket_proto protoreflect.FileDescriptor
 
 const file_docket_proto_rawDesc = "" +
 	"\n" +
-	"\fdocket.proto\x12\aunidose\"\xc5\x01\n" +
+	"\fdocket.proto\x12\aunidose\x1a\rsubject.proto\"\xc5\x01\n" +
 	"\x06Revise\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -557,7 +575,7 @@ const file_docket_proto_rawDesc = "" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\a \x01(\tR\x04door\x12\x12\n" +
 	"\x04what\x18\b \x01(\tR\x04what\x12\x10\n" +
-	"\x03why\x18\t \x01(\tR\x03why\"\xe7\x01\n" +
+	"\x03why\x18\t \x01(\tR\x03why\"\x82\x02\n" +
 	"\x06Docket\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\fR\x05tally\x12 \n" +
@@ -567,7 +585,8 @@ const file_docket_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x05 \x03(\v2\x12.unidose.AmendmentR\n" +
 	"amendments\x12-\n" +
-	"\brevision\x18\x06 \x01(\v2\x11.unidose.RevisionR\brevision\"=\n" +
+	"\brevision\x18\x06 \x01(\v2\x11.unidose.RevisionR\brevision\x12\x19\n" +
+	"\asubject\x18\xba\x04 \x01(\tR\asubject\"=\n" +
 	"\vFormerTerms\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\"H\n" +
@@ -578,7 +597,7 @@ const file_docket_proto_rawDesc = "" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\x04R\x05moves\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd8\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x85\x02\n" +
 	"\rDocketReading\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\x03R\n" +
@@ -588,7 +607,8 @@ const file_docket_proto_rawDesc = "" +
 	"amended_ms\x18\x04 \x03(\x03R\tamendedMs\x12-\n" +
 	"\brevision\x18\x05 \x01(\v2\x11.unidose.RevisionR\brevision\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x18\n" +
-	"\arevised\x18\a \x01(\bR\arevised\"4\n" +
+	"\arevised\x18\a \x01(\bR\arevised\x12+\n" +
+	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\"4\n" +
 	"\n" +
 	"DocketName\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
@@ -615,17 +635,19 @@ var file_docket_proto_goTypes = []any{
 	(*Revision)(nil),      // 4: unidose.Revision
 	(*DocketReading)(nil), // 5: unidose.DocketReading
 	(*DocketName)(nil),    // 6: unidose.DocketName
+	(*Subject)(nil),       // 7: unidose.Subject
 }
 var file_docket_proto_depIdxs = []int32{
 	2, // 0: unidose.Docket.former:type_name -> unidose.FormerTerms
 	3, // 1: unidose.Docket.amendments:type_name -> unidose.Amendment
 	4, // 2: unidose.Docket.revision:type_name -> unidose.Revision
 	4, // 3: unidose.DocketReading.revision:type_name -> unidose.Revision
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 4: unidose.DocketReading.subject:type_name -> unidose.Subject
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_docket_proto_init() }
@@ -633,6 +655,7 @@ func file_docket_proto_init() {
 	if File_docket_proto != nil {
 		return
 	}
+	file_subject_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -255,6 +255,8 @@ type EngineState struct {
 	Eras    *Eras    `protobuf:"bytes,511,opt,name=eras,proto3" json:"eras,omitempty"`
 	// Unless zero, no docket is kept from earlier than this. See engine/docket/expiry.go.
 	FirstDocketMs int64 `protobuf:"varint,250,opt,name=first_docket_ms,json=firstDocketMs,proto3" json:"first_docket_ms,omitempty"`
+	// The hash of each tenant that has had a subject's docket here, in order.
+	TenantsWithSubjects []uint64 `protobuf:"fixed64,570,rep,packed,name=tenants_with_subjects,json=tenantsWithSubjects,proto3" json:"tenants_with_subjects,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// From library 2, the latest date that a request can have whose cancellation came without it, and has expired.
@@ -445,6 +447,13 @@ func (x *EngineState) GetFirstDocketMs() int64 {
 		return x.FirstDocketMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetTenantsWithSubjects() []uint64 {
+	if x != nil {
+		return x.TenantsWithSubjects
+	}
+	return nil
 }
 
 func (x *EngineState) GetForgottenMs() int64 {
@@ -2154,6 +2163,8 @@ type Task struct {
 	WindowMs int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
 	// Only in what is no task, but a name's entry.
 	NameEntry *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
+	// The standing that it goes by, if its subject has one.
+	Subject *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Where its clients saw it run, if a replay has run it again elsewhere. See engine/seat.go.
 	RanAt         *Seat `protobuf:"bytes,1620,opt,name=ran_at,json=ranAt,proto3" json:"ran_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2529,6 +2540,13 @@ func (x *Task) GetWindowMs() int64 {
 func (x *Task) GetNameEntry() *NameEntry {
 	if x != nil {
 		return x.NameEntry
+	}
+	return nil
+}
+
+func (x *Task) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
 	}
 	return nil
 }
@@ -4071,7 +4089,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd6\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\rsubject.proto\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd6\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4081,7 +4099,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
-	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xef\x11\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xa4\x12\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4093,7 +4111,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
 	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12'\n" +
-	"\x0ffirst_docket_ms\x18\xfa\x01 \x01(\x03R\rfirstDocketMs\x12!\n" +
+	"\x0ffirst_docket_ms\x18\xfa\x01 \x01(\x03R\rfirstDocketMs\x123\n" +
+	"\x15tenants_with_subjects\x18\xba\x04 \x03(\x06R\x13tenantsWithSubjects\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x125\n" +
 	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
@@ -4281,7 +4300,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\x92\r\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xbf\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4344,7 +4363,8 @@ const file_state_proto_rawDesc = "" +
 	"keptFromMs\x12\x1c\n" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
-	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
+	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
+	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12%\n" +
 	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
@@ -4571,9 +4591,10 @@ var file_state_proto_goTypes = []any{
 	(*Abilities)(nil),      // 50: unidose.Abilities
 	(*Resolve)(nil),        // 51: unidose.Resolve
 	(*Signature)(nil),      // 52: unidose.Signature
-	(*Seat)(nil),           // 53: unidose.Seat
-	(*DocketName)(nil),     // 54: unidose.DocketName
-	(*Consent)(nil),        // 55: unidose.Consent
+	(*Subject)(nil),        // 53: unidose.Subject
+	(*Seat)(nil),           // 54: unidose.Seat
+	(*DocketName)(nil),     // 55: unidose.DocketName
+	(*Consent)(nil),        // 56: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4617,26 +4638,27 @@ var file_state_proto_depIdxs = []int32{
 	52, // 38: unidose.Task.cancellation:type_name -> unidose.Signature
 	18, // 39: unidose.Task.overriding:type_name -> unidose.Overriding
 	17, // 40: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	53, // 41: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 42: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	54, // 43: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	52, // 44: unidose.Overriding.signature:type_name -> unidose.Signature
-	55, // 45: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 46: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 47: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 48: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 49: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 50: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 51: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 52: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 53: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 54: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 55: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	53, // 41: unidose.Task.subject:type_name -> unidose.Subject
+	54, // 42: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 43: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	55, // 44: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	52, // 45: unidose.Overriding.signature:type_name -> unidose.Signature
+	56, // 46: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 47: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 48: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 49: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 50: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 51: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 52: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 53: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 54: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 55: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 56: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4644,6 +4666,7 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_subject_proto_init()
 	file_clock_proto_init()
 	file_docket_proto_init()
 	file_expiry_proto_init()

@@ -267,6 +267,15 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.FoundingNonce != that.FoundingNonce {
 		return false
 	}
+	if len(this.TenantsWithSubjects) != len(that.TenantsWithSubjects) {
+		return false
+	}
+	for i, vx := range this.TenantsWithSubjects {
+		vy := that.TenantsWithSubjects[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
@@ -1084,6 +1093,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if !this.NameEntry.EqualVT(that.NameEntry) {
 		return false
 	}
+	if !this.Subject.EqualVT(that.Subject) {
+		return false
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -1849,6 +1861,17 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.TenantsWithSubjects) > 0 {
+		for iNdEx := len(m.TenantsWithSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantsWithSubjects[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TenantsWithSubjects)*8))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.FoundingNonce != 0 {
 		i -= 8
@@ -3333,6 +3356,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.Subject != nil {
+		size, err := m.Subject.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.NameEntry != nil {
 		size, err := m.NameEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -5279,6 +5314,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.FoundingNonce != 0 {
 		n += 10
 	}
+	if len(m.TenantsWithSubjects) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TenantsWithSubjects)*8)) + len(m.TenantsWithSubjects)*8
+	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
@@ -5991,6 +6029,10 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.NameEntry != nil {
 		l = m.NameEntry.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Subject != nil {
+		l = m.Subject.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Version != 0 {
@@ -7964,6 +8006,58 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 570:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TenantsWithSubjects) == 0 {
+					m.TenantsWithSubjects = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantsWithSubjects", wireType)
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
@@ -12618,6 +12712,42 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				m.NameEntry = &NameEntry{}
 			}
 			if err := m.NameEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -17799,6 +17929,42 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.NameEntry = &NameEntry{}
 			}
 			if err := m.NameEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -101,11 +101,18 @@ func timesOf(amendments []*wire.Amendment) (admittedMS []int64) {
 	return admittedMS
 }
 
-// Read returns a docket as it is now.
-func (s Store) Read(tenant string, key []byte) *wire.DocketReading {
+// Terms returns only those of a docket, as they are now.
+func (s Store) Terms(key []byte) []byte {
+	var d wire.Docket
+	s.load(key, &d)
+	return d.Terms
+}
+
+// Read returns a docket as it is now, and whom it is about.
+func (s Store) Read(tenant string, key []byte) (_ *wire.DocketReading, subject string) {
 	d := &wire.Docket{}
 	s.load(key, d)
-	return &wire.DocketReading{Terms: d.Terms, RestoredMs: s.ages.LostUntilMS(tenant), Tally: d.Tally, AmendedMs: timesOf(d.Amendments), Revision: d.Revision}
+	return &wire.DocketReading{Terms: d.Terms, RestoredMs: s.ages.LostUntilMS(tenant), Tally: d.Tally, AmendedMs: timesOf(d.Amendments), Revision: d.Revision}, d.Subject
 }
 
 // Revise gives a docket the verdict's terms. It is told the tenant's count of moves, and in order the positions of the tasks that hold the docket.
@@ -120,7 +127,7 @@ func (s Store) Revise(key []byte, verdict Verdict, moves uint64, holders []uint6
 				former = append(former, &wire.FormerTerms{Through: position, Terms: terms})
 			}
 		}
-		d.Terms, d.Former, d.KeptFromMs = verdict.Terms, former, verdict.KeptFromMS
+		d.Terms, d.Former, d.KeptFromMs, d.Subject = verdict.Terms, former, verdict.KeptFromMS, verdict.Subject
 		d.Revision = &wire.Revision{Number: d.Revision.GetNumber() + 1, Moves: moves, Position: s.state.LastPosition}
 	})
 }

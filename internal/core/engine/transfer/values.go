@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
@@ -58,6 +59,7 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.State.Settings))
 		} else if docket.IsTable(claim.State) {
 			cp.Dockets.Adopt(ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
+			subjects.NoteWrite(cp.State, page.Move.Tenant, claim)
 		} else {
 			ondisk.SetValue(cp.Table, ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		}

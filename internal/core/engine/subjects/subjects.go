@@ -1,0 +1,97 @@
+// Package subjects keeps what clients say of a task's subject: which other ids it has, and before when its tasks are cut off.
+//
+// Each id has a docket, so it is stored, moved and expired as one. A change is written to the docket of every id that
+// it bears on, and so a task reads only its own. A tenant that has never had one reads nothing. See journal/patients.md.
+package subjects
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Table has a character that no application's has.
+const Table = docket.Mark + "~subjects"
+
+// Claim names a subject's docket.
+func Claim(subject string) planning.Claim { return planning.Claim{State: Table, Key: subject} }
+
+// A Store has a cell's subjects.
+type Store struct {
+	dockets docket.Store
+	state   *wire.EngineState
+	homes   *homes.Homes
+	fail    func(error)
+}
+
+// New returns the store that has that saved state.
+func New(dockets docket.Store, state *wire.EngineState, h *homes.Homes, fail func(error)) *Store {
+	return &Store{dockets, state, h, fail}
+}
+
+// NoteWrite must be told of each docket that is revised or adopted.
+func NoteWrite(state *wire.EngineState, tenant string, claim planning.Claim) {
+	if i, known := placeOf(state, tenant); !known && claim.State == Table {
+		state.TenantsWithSubjects = slices.Insert(state.TenantsWithSubjects, i, xxhash.Sum64String(tenant))
+	}
+}
+
+func placeOf(state *wire.EngineState, tenant string) (int, bool) {
+	return slices.BinarySearch(state.TenantsWithSubjects, xxhash.Sum64String(tenant))
+}
+
+// load returns nil if nothing has been said of the subject.
+func (s *Store) load(tenant, id string) *wire.Subject {
+	if len(s.state.TenantsWithSubjects) == 0 || id == "" {
+		return nil
+	}
+	if _, hasAny := placeOf(s.state, tenant); !hasAny {
+		return nil
+	}
+	terms := s.dockets.Terms(ondisk.AppendStateKey(nil, tenant, Claim(id), s.homes.Tenancy(tenant).GetSecondSet()))
+	if len(terms) == 0 {
+		return nil
+	}
+	subject := &wire.Subject{}
+	if err := subject.UnmarshalVT(terms); err != nil {
+		s.fail(fmt.Errorf("decoding a subject: %w", err))
+	}
+	return subject
+}
+
+// Standing returns what a task of the subject goes by, or nil if that is nothing.
+func (s *Store) Standing(tenant, id string) *wire.Subject {
+	subject := s.load(tenant, id)
+	if len(subject.GetLinked()) == 0 && subject.GetLatest() == nil {
+		return nil
+	}
+	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest}
+}
+
+// IDs returns all of a subject's, with this one first.
+func (s *Store) IDs(tenant, id string) []string {
+	return append([]string{id}, s.load(tenant, id).GetLinked()...)
+}
+
+// SameLinks compares two standings of one id.
+func SameLinks(a, b *wire.Subject) bool { return slices.Equal(a.GetLinked(), b.GetLinked()) }
+
+// Same compares their cut-offs too.
+func Same(a, b *wire.Subject) bool {
+	return SameLinks(a, b) && a.GetLatest().GetAtNs() == b.GetLatest().GetAtNs()
+}
+
+// CutOffOf returns the cancellation of a task with that date, or nil.
+func CutOffOf(standing *wire.Subject, datedNS, nowMS int64) *wire.Signature {
+	if cut := standing.GetLatest(); cut != nil && datedNS < cut.AtNs {
+		return &wire.Signature{By: cut.By, Why: cut.Why, AtMs: nowMS}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package pharmacy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/once"
+)
+
+// This file is all that a door does with a patient. It only translates a message into a Link or a Discharge.
+
+func (o order) forPatient(id string) order {
+	o.patient = id
+	return o
+}
+
+// A Link says that two ids are of one patient. AsOf is in RFC 3339.
+type Link struct {
+	Hospital string `json:"hospital"`
+	Patient  string `json:"patient"`
+	SameAs   string `json:"same_as"`
+	AsOf     string `json:"as_of,omitempty"`
+	Why      string `json:"why,omitempty"`
+}
+
+// Linkage is how two ids stand. Its AsOf, Why and By are those of the link between just these two, or of its undoing.
+type Linkage struct {
+	Link
+	By string `json:"by,omitempty"`
+	// Linked says that they are one patient, perhaps by way of others. IDs has all of the first one's.
+	Linked bool     `json:"linked"`
+	IDs    []string `json:"ids"`
+	// Unsettled says that a dose which was checked without the change may yet leave. A door must not then acknowledge it.
+	Unsettled bool `json:"unsettled,omitempty"`
+}
+
+// A Discharge ends a patient's visit. At is in RFC 3339.
+type Discharge struct {
+	Hospital string `json:"hospital"`
+	Patient  string `json:"patient"`
+	Visit    string `json:"visit"`
+	At       string `json:"at"`
+}
+
+// Discharged is a discharge as it stands.
+type Discharged struct {
+	Discharge
+	By string `json:"by,omitempty"`
+	// Unsettled is as in a Prescription.
+	Unsettled bool `json:"unsettled,omitempty"`
+}
+
+// These answer a read of what there is not.
+var (
+	ErrNotLinked   = once.NotFound("those ids are not linked")
+	ErrNoDischarge = once.NotFound("there is no such discharge")
+)
+
+var (
+	feedOrPharmacist = []once.Role{once.Submitter, once.Resolver}
+	onlyPharmacist   = []once.Role{once.Resolver}
+)
+
+// MayTellOfPatients returns the error that Link or Discharge would give that grant.
+func (s Service) MayTellOfPatients(grant once.Grant, hospital string) error {
+	return s.MayRevise(grant, hospital, feedOrPharmacist...)
+}
+
+// MayUnlink does the same for Unlink.
+func (s Service) MayUnlink(grant once.Grant, hospital string) error {
+	return s.MayRevise(grant, hospital, onlyPharmacist...)
+}
+
+func (l Link) query(what string) (once.Query, error) {
+	return once.Query{Tenant: l.Hospital, Key: l.Patient, What: what}, cmp.Or(once.CheckName("patient", l.Patient), once.CheckName("same_as", l.SameAs))
+}
+
+// Change returns the link as a cell takes it, or a *once.FieldError.
+func (l Link) Change() (once.SubjectChange, error) {
+	query, err := l.query("link")
+	asOf, asOfErr := momentOf("as_of", l.AsOf)
+	if err = cmp.Or(err, asOfErr); err == nil && strings.TrimSpace(l.Why) == "" {
+		err = &once.FieldError{Field: "why", Problem: "is required"}
+	}
+	return once.SubjectChange{Query: query, Other: l.SameAs, Roles: feedOrPharmacist, Dated: time.Unix(0, asOf.GetNs()), Why: l.Why}, err
+}
+
+// Undoing is Change for Unlink, which needs no AsOf or Why.
+func (l Link) Undoing() (once.SubjectChange, error) {
+	query, err := l.query("unlink")
+	return once.SubjectChange{Query: query, Other: l.SameAs, Undo: true, Roles: onlyPharmacist, Why: l.Why}, err
+}
+
+// Change returns the discharge as a cell takes it, or a *once.FieldError.
+func (d Discharge) Change() (once.SubjectChange, error) {
+	at, err := momentOf("at", d.At)
+	return once.SubjectChange{
+		Query: once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"}, CutOff: d.Visit,
+		Roles: feedOrPharmacist, Dated: time.Unix(0, at.GetNs()), Why: "the patient was discharged",
+	}, cmp.Or(once.CheckName("patient", d.Patient), once.CheckName("visit", d.Visit), err)
+}
+
+// Link takes two ids for one patient from now on, unless a pharmacist has unlinked them since its AsOf. It waits and refuses as Change does.
+func (s Service) Link(ctx context.Context, grant once.Grant, l Link, wait time.Duration) (*Linkage, error) {
+	return l.show(s.changePatient(ctx, grant, l.Change, "as_of", wait))
+}
+
+// Unlink takes back the link between just these two ids. Each keeps its own doses, and both keep their discharges.
+func (s Service) Unlink(ctx context.Context, grant once.Grant, l Link, wait time.Duration) (*Linkage, error) {
+	shown, err := l.show(s.changePatient(ctx, grant, l.Undoing, "", wait))
+	switch {
+	case err != nil || shown.AsOf != "":
+		return shown, err
+	case shown.Linked:
+		return nil, &once.ConflictError{Why: "no link names both of those ids: undo those that join them by way of others"}
+	}
+	return nil, ErrNotLinked
+}
+
+// Linkage reads how two ids stand, or returns ErrNotLinked.
+func (s Service) Linkage(ctx context.Context, grant once.Grant, l Link) (*Linkage, error) {
+	query, err := l.query("link")
+	if err = cmp.Or(s.MayRead(grant, l.Hospital), err); err != nil {
+		return nil, err
+	}
+	shown, err := l.show(s.ReadSubject(ctx, grant, query))
+	if err == nil && !shown.Linked {
+		return nil, ErrNotLinked
+	}
+	return shown, err
+}
+
+func (l Link) show(r *once.SubjectReading, err error) (*Linkage, error) {
+	if err != nil {
+		return nil, err
+	}
+	ids := slices.Sorted(slices.Values(append(r.Linked, l.Patient)))
+	said := r.Links[l.SameAs]
+	l.AsOf, l.Why = textOf(said.Dated), said.Why
+	return &Linkage{Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled}, nil
+}
+
+// Discharge stops each of the patient's prescriptions that starts before it, and cancels each waiting order that is
+// dated before it, whenever those come. It waits and refuses as Change does.
+func (s Service) Discharge(ctx context.Context, grant once.Grant, d Discharge, wait time.Duration) (*Discharged, error) {
+	r, err := s.changePatient(ctx, grant, d.Change, "at", wait)
+	if err != nil {
+		return nil, err
+	}
+	return d.show(r), nil
+}
+
+// Discharged reads one, or returns ErrNoDischarge.
+func (s Service) Discharged(ctx context.Context, grant once.Grant, d Discharge) (*Discharged, error) {
+	r, err := s.ReadSubject(ctx, grant, once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"})
+	if err = cmp.Or(err, once.CheckName("visit", d.Visit)); err != nil {
+		return nil, err
+	}
+	if _, found := r.CutOffs[d.Visit]; !found {
+		return nil, ErrNoDischarge
+	}
+	return d.show(r), nil
+}
+
+func (d Discharge) show(r *once.SubjectReading) *Discharged {
+	said := r.CutOffs[d.Visit]
+	d.At = cmp.Or(textOf(said.Dated), d.At) // One that is older than all that are kept changes nothing.
+	return &Discharged{Discharge: d, By: said.By, Unsettled: r.Unsettled}
+}
+
+func (s Service) changePatient(ctx context.Context, grant once.Grant, change func() (once.SubjectChange, error), dateField string, wait time.Duration) (*once.SubjectReading, error) {
+	c, err := change()
+	if err = cmp.Or(s.MayRevise(grant, c.Tenant, c.Roles...), err); err != nil {
+		return nil, err
+	}
+	c.Wait = wait
+	r, err := s.ChangeSubject(ctx, grant, c)
+	return r, tooFarAhead(dateField, err)
+}
+
+// tooFarAhead names the field, where the phrase for ErrTooNew would name an order's.
+func tooFarAhead(field string, err error) error {
+	if errors.Is(err, once.ErrTooNew) {
+		return &once.ConflictError{Why: field + " is too far ahead"}
+	}
+	return err
+}
+
+func textOf(at time.Time) string {
+	if at.IsZero() {
+		return ""
+	}
+	return at.Format(time.RFC3339Nano)
+}
