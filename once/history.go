@@ -107,9 +107,16 @@ func appendEntries[E any](entries []Entry[E], history []byte) (_ []Entry[E], err
 }
 
 // Add adds an entry. Other tasks see it once this one has succeeded or committed.
-func (h *History[E]) Add(t *Task, key, tag string, value E) {
+func (h *History[E]) Add(t *Task, key, tag string, value E) { h.add(t, key, tag, 0, value) }
+
+// AddAt adds one that counts from that time, to the millisecond, and has it as its AdmittedAt.
+func (h *History[E]) AddAt(t *Task, key, tag string, at time.Time, value E) {
+	h.add(t, key, tag, max(1, at.UnixMilli()), value)
+}
+
+func (h *History[E]) add(t *Task, key, tag string, atMS int64, value E) {
 	if index, ok := t.claimed(h.claimOf(key, tag), false); ok {
-		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, h.name, value)})
+		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, h.name, value), AtMS: atMS})
 	}
 }
 

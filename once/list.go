@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/service"
 )
 
@@ -49,4 +50,32 @@ func (s *Server[R]) List(ctx context.Context, grant Grant, q ListQuery) (*List[R
 		}
 	}
 	return list, nil
+}
+
+// A Scan asks for all of a tenant's tasks and facts that were admitted from one time and before another. A zero time is no bound.
+type Scan struct {
+	Tenant   string
+	From, To time.Time
+	// What is the trail's name for the read.
+	What string
+}
+
+// Scan is for a report that is made from many records. It gives visit each of them once, the latest admitted first. It
+// then asks which of them the client will be shown, and puts those in the trail. After an error none may be shown.
+func (s *Server[R]) Scan(ctx context.Context, grant Grant, q Scan, visit func(*Record[R]), shown func() []About) error {
+	err := s.host.Service.Scan(ctx, grant, q.Tenant, q.From, q.To, func(kept *record.Record) error {
+		typed, err := s.typed(kept, nil)
+		if err == nil {
+			visit(typed)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var tasks []service.Shown
+	for _, about := range shown() {
+		tasks = append(tasks, service.Shown{Subject: about.Subject, ID: about.ID})
+	}
+	return s.host.Service.NoteShown(ctx, grant, q.What, q.Tenant, tasks)
 }

@@ -26,6 +26,8 @@ type (
 	lookup struct {
 		orderName
 		drug string
+		// Only a movement has a Kind.
+		Kind string `json:"kind,omitempty"`
 	}
 	withdrawal struct {
 		item
@@ -38,10 +40,12 @@ type (
 		orderName
 		patient, drug string
 		amountCents   int64
+		Kind          string `json:"kind,omitempty"`
 	}
 	registration struct {
 		item
 		remaining int64
+		Kind      string `json:"kind,omitempty"`
 	}
 )
 
@@ -51,17 +55,22 @@ func (o order) item(t *once.Task) item {
 	return item{about(t), o.cabinet, o.drug, o.patient, o.quantity}
 }
 
-func (r *lookup) AppendJSON(to []byte) []byte { return r.begin(to).text("drug", r.drug).end() }
+func (r *lookup) AppendJSON(to []byte) []byte {
+	return r.begin(to).text("drug", r.drug).unlessEmpty("kind", r.Kind).end()
+}
 
 func (r *withdrawal) AppendJSON(to []byte) []byte {
 	return r.begin(to).number("daily_total", r.dailyTotal).unlessEmpty("prescription", r.Prescription).unlessEmpty("by", r.By).end()
 }
 
 func (r *charge) AppendJSON(to []byte) []byte {
-	return r.begin(to).text("patient", r.patient).text("drug", r.drug).number("amount_cents", r.amountCents).end()
+	return r.begin(to).text("patient", r.patient).text("drug", r.drug).number("amount_cents", r.amountCents).unlessEmpty("kind", r.Kind).end()
 }
 
 func (r *registration) AppendJSON(to []byte) []byte {
+	if r.Kind != "" {
+		return r.begin(to).text("kind", r.Kind).end()
+	}
 	return r.begin(to).number("remaining", r.remaining).end()
 }
 

@@ -1,6 +1,7 @@
 package pharmacy
 
 import (
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -15,15 +16,17 @@ var chart = once.NewHistory[dose]("chart")
 type dose struct {
 	quantity  int64
 	orderedAt string
+	// of is empty unless the line is a return or a waste. Its quantity is then negative, and comes off the dose with that id.
+	of string
 }
 
 // chartedDrug is the tag of the order's dose. A drug has one, however it was spelled.
 func (o order) chartedDrug() string { return drugcode.Canonical(o.drug) }
 
-func (o order) dose() dose { return dose{o.quantity, o.orderedAt} }
+func (o order) dose() dose { return dose{quantity: o.quantity, orderedAt: o.orderedAt} }
 
 func (d *dose) AppendBinary(to []byte) ([]byte, error) {
-	kept := stored.Dose{Quantity: d.quantity, OrderedAt: d.orderedAt}
+	kept := stored.Dose{Quantity: d.quantity, OrderedAt: d.orderedAt, Of: d.of}
 	to = extend(to, kept.SizeVT())
 	_, err := kept.MarshalToSizedBufferVT(to)
 	return to, err
@@ -32,8 +35,21 @@ func (d *dose) AppendBinary(to []byte) ([]byte, error) {
 func (d *dose) UnmarshalBinary(encoded []byte) error {
 	var kept stored.Dose
 	err := kept.UnmarshalVTUnsafe(encoded)
-	*d = dose{kept.Quantity, kept.OrderedAt}
+	*d = dose{kept.Quantity, kept.OrderedAt, kept.Of}
 	return err
+}
+
+// whatIsLeft returns the doses of some lines, less what has come off them. It may change the lines.
+func whatIsLeft(lines []once.Entry[dose]) []once.Entry[dose] {
+	for i := range lines {
+		off := &lines[i]
+		for j := 0; off.Value.quantity < 0 && j < len(lines); j++ {
+			if from := &lines[j]; from.ID == off.Value.of && from.AdmittedAt.Equal(off.AdmittedAt) && from.Value.quantity >= -off.Value.quantity {
+				from.Value.quantity, off.Value.quantity = from.Value.quantity+off.Value.quantity, 0
+			}
+		}
+	}
+	return slices.DeleteFunc(lines, func(line once.Entry[dose]) bool { return line.Value.quantity <= 0 })
 }
 
 // Doses is a patient's doses of the last 24 hours, as of one position.
@@ -44,7 +60,7 @@ type Doses struct {
 	Doses    []Dose `json:"doses"`
 }
 
-// Dose is one order's release.
+// Dose is what is left of one order's release, or of a removal without an order.
 type Dose struct {
 	OrderID   string `json:"order_id"`
 	Drug      string `json:"drug"`

@@ -86,6 +86,21 @@ func withDose(latestMS []int64, admittedMS int64) []int64 {
 	return latestMS
 }
 
+func addToCourse(tally *stored.Course, at time.Time) {
+	tally.Doses++
+	tally.LatestMs = withDose(tally.LatestMs, at.UnixMilli())
+}
+
+// removeFromCourse keeps the oldest time for as long as it stands for earlier doses too.
+func removeFromCourse(tally *stored.Course, at time.Time) {
+	if place, _ := slices.BinarySearch(tally.LatestMs, at.UnixMilli()+1); place > 0 && tally.LatestMs[place-1] == at.UnixMilli() {
+		if place > 1 || tally.Doses <= int64(len(tally.LatestMs)) {
+			tally.LatestMs = slices.Delete(tally.LatestMs, place-1, place)
+		}
+	}
+	tally.Doses = max(0, tally.Doses-1)
+}
+
 // dosesNear returns the admissions that are less than the gap from that one. An order may have been overtaken, so those can be later.
 func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
 	admissions := slices.Clone(c.Amended)
@@ -117,8 +132,7 @@ func (c course) count(t *once.Task, o order) {
 		return
 	}
 	tally := c.Tally
-	tally.Doses++
-	tally.LatestMs = withDose(tally.LatestMs, t.AdmittedAt().UnixMilli())
+	addToCourse(tally, t.AdmittedAt())
 	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
 		tally.Accepted = append(tally.Accepted, other)
 	}

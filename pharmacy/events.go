@@ -2,14 +2,21 @@ package pharmacy
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 )
 
 // Released is the kind of event that says that a dose has left its cabinet.
 const Released = "released"
 
+// Moved is that of a movement.
+const Moved = "movement"
+
 // eventOf has none for an order that a restore could not explain, since that has an incident.
-func eventOf(_ order, state string) (kind string) {
+func eventOf(o order, state string) (kind string) {
+	if o.isMovement() {
+		return Moved
+	}
 	switch state {
 	case Dispensed:
 		return Released
@@ -35,14 +42,30 @@ type Event struct {
 	Reason   string `json:"reason"`
 	// Prescription is empty unless the order was taken against one.
 	Prescription string `json:"prescription"`
-	Incident     struct {
+	// Movement is zero unless the event is of one. OrderID is then its once.FactID, and OrderedAt when it happened.
+	Movement struct {
+		Kind    string `json:"kind"`
+		OrderID string `json:"order_id"`
+	} `json:"movement"`
+	OrderedAt time.Time `json:"ordered_at"`
+	Incident  struct {
 		Kind      string `json:"kind"`
 		ExtraDose bool   `json:"extra_dose"`
 	} `json:"incident"`
 }
 
 // TellsOfADose reports whether one has left that no other event tells of.
-func (e *Event) TellsOfADose() bool { return e.Kind == Released || e.Incident.ExtraDose }
+func (e *Event) TellsOfADose() bool {
+	return e.Kind == Released || e.Incident.ExtraDose || e.Kind == Moved && e.Movement.Kind == Taken && e.Movement.OrderID == ""
+}
 
-// Why returns the reason of a rejection or a failure, or the kind of an incident.
-func (e *Event) Why() string { return cmp.Or(e.Reason, e.Incident.Kind) }
+// Why returns the reason of a rejection or a failure, or the kind of an incident or a movement.
+func (e *Event) Why() string { return cmp.Or(e.Reason, e.Incident.Kind, e.Movement.Kind) }
+
+// Note puts a movement in words, for a format that has no place for its parts. It is empty for any other event.
+func (e *Event) Note() string {
+	if e.Movement.Kind == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s %d at %s, of %s", e.Movement.Kind, e.Quantity, e.OrderedAt.UTC().Format(time.RFC3339), cmp.Or(e.Movement.OrderID, "no order"))
+}

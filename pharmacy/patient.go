@@ -185,10 +185,18 @@ func (s Service) changePatient(ctx context.Context, grant once.Grant, change fun
 // tooFarAhead names the field, where the phrase for ErrTooNew would name an order's.
 func tooFarAhead(field string, err error) error {
 	if errors.Is(err, once.ErrTooNew) {
-		return &once.ConflictError{Why: field + " is too far ahead"}
+		return farAhead{&once.ConflictError{Why: field + " is too far ahead"}}
 	}
 	return err
 }
+
+// farAhead is a conflict to a door, which may still ask whether it IsTooNew.
+type farAhead struct{ *once.ConflictError }
+
+func (f farAhead) Unwrap() error { return f.ConflictError }
+
+// IsTooNew reports whether a refusal is only for a date that has yet to come.
+func IsTooNew(err error) bool { return errors.As(err, new(farAhead)) }
 
 func textOf(at time.Time) string {
 	if at.IsZero() {

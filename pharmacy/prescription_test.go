@@ -57,7 +57,7 @@ func TestWhichStatusHolds(t *testing.T) {
 		{Status{Held, minute(2), "x"}, Status{Active, minute(2), "x"}, Held},
 		{Status{Stopped, minute(1), "x"}, Status{Active, minute(2), "x"}, Stopped},
 	} {
-		if got := statusNames[statusOf(merged(t, Change{Status: &c.first}, Change{Status: &c.second}), time.Time{})]; got != c.want {
+		if got := statusNames[statusOf(filed{Terms: merged(t, Change{Status: &c.first}, Change{Status: &c.second})})]; got != c.want {
 			t.Errorf("%v and %v give %s", c.first, c.second, got)
 		}
 	}

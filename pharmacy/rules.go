@@ -47,6 +47,7 @@ var App = &once.App[order]{
 	},
 
 	Subjects:    once.Subjects[order]{Histories: []once.AnyTable{chart}, As: order.forPatient},
+	Receive:     receive,
 	Dockets:     []once.AnyDocket{prescriptions},
 	Overridable: []string{doseLimit, interaction, tooSoon},
 	CheckResend: refuseNextDose,
@@ -67,6 +68,10 @@ var Definition = App.Definition()
 // plan queues the order with its patient, with its prescription, and with its bin at the cabinet and at the
 // register. Its other calls commute with everyone's.
 func plan(p *once.Plan, o order) {
+	if o.isMovement() {
+		o.asMovement().plan(p)
+		return
+	}
 	p.About(o.patient)
 	p.ReadBy(o.naming)
 	o.planDates(p)
@@ -85,8 +90,12 @@ func binLane(cabinet, drug string) string { return cabinet + "/" + drugcode.Cano
 // dispense takes an order as far as it can go. It is run again, from the top, whenever
 // something that it waited for has happened. The steps are those of the contract.
 func dispense(t *once.Task, o order) error {
+	if o.isMovement() {
+		return o.asMovement().record(t)
+	}
+
 	// 1. Is the drug on the formulary?
-	drug, err := formulary.Do(t, lookup{about(t), o.drug})
+	drug, err := formulary.Do(t, lookup{orderName: about(t), drug: o.drug})
 	if err != nil {
 		return err
 	}
@@ -111,7 +120,7 @@ func dispense(t *once.Task, o order) error {
 	if err != nil {
 		return err
 	}
-	interacting = course.unaccepted(interacting)
+	interacting = course.unaccepted(whatIsLeft(interacting))
 	if len(interacting) > 0 && !passed && !t.WaivesUpTo(interaction, int64(len(interacting))) {
 		return rejectBeside(t, interacting[len(interacting)-1])
 	}
@@ -122,7 +131,7 @@ func dispense(t *once.Task, o order) error {
 		return err
 	}
 	dailyTotal := o.quantity
-	for _, dose := range recent {
+	for _, dose := range whatIsLeft(recent) {
 		dailyTotal += dose.Value.quantity
 	}
 	if loggedTotal > 0 {
@@ -146,10 +155,10 @@ func dispense(t *once.Task, o order) error {
 
 	// 5. Bill it and register it, side by side.
 	if drug.PriceCents > 0 {
-		billing.Start(t, charge{about(t), o.patient, o.drug, drug.PriceCents * o.quantity})
+		billing.Start(t, charge{about(t), o.patient, o.drug, drug.PriceCents * o.quantity, ""})
 	}
 	if drug.Controlled {
-		register.Start(t, registration{o.item(t), bin.Remaining})
+		register.Start(t, registration{item: o.item(t), remaining: bin.Remaining})
 	}
 
 	// 6. The order is dispensed once those have been answered.

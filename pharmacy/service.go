@@ -69,6 +69,12 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Request.isMovement() {
+		if r.Request.asMovement().Kind != Taken {
+			return nil, once.ErrNotFound
+		}
+		return showMovement(r).AsRecord(), nil
+	}
 	origins := []Origin{r.Request.origin}
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
@@ -185,14 +191,15 @@ func (s Service) doses(ctx context.Context, grant once.Grant, query once.Query) 
 	if err != nil {
 		return nil, err
 	}
-	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(reading.Value))}
-	for i, entry := range reading.Value {
+	left := whatIsLeft(reading.Value)
+	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(left))}
+	for i, entry := range left {
 		answer.Doses[i] = Dose{entry.ID, entry.Tag, entry.Value.quantity, entry.Value.orderedAt, entry.AdmittedAt}
 	}
 	return answer, nil
 }
 
-// ExtraDoses returns a record for each of a patient's recent doses that its order's own does not show.
+// ExtraDoses returns a record for each of a patient's recent doses that no order's own shows.
 func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
 	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
 	if err != nil {
@@ -202,6 +209,12 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {
+		if once.IsFact(entry.ID) {
+			if found[i] != nil && entry.Value.of == "" {
+				records = append(records, showMovement(found[i]).AsRecord())
+			}
+			continue
+		}
 		if !shown[entry.ID] && showsDose(found[i], patient, entry) {
 			shown[entry.ID] = true
 			continue
@@ -214,10 +227,10 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	return records, err
 }
 
-// showsDose compares the orders too, since after a restore another may have taken the id.
+// showsDose compares the orders too, since after a restore another may have taken the id. A linked id's is known by its time.
 func showsDose(r *once.Record[order], patient string, entry once.Entry[dose]) bool {
 	return r != nil && saysReleased(r.Reply(cabinet)) &&
-		r.Request.patient == patient && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
+		(r.Request.patient == patient || r.AdmittedAt.Equal(entry.AdmittedAt)) && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
 }
 
 func (s Service) chartOf(grant once.Grant, hospital, patient string, wait time.Duration) (once.Query, error) {

@@ -40,6 +40,7 @@ func open(server *once.Server[pharmacy.Request]) error {
 	})
 	routePrescriptions(service)
 	routePatients(service)
+	routeMovements(service)
 
 	tables := settings.Sections.Of(server)
 	vocabularies, err := intake.Compile(tables.Vocabularies)

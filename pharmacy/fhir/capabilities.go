@@ -20,6 +20,10 @@ func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
 		"Its identifier names the order, so every create is conditional on it. Where the hospital has a profile, an order is a prescription, and each dose an instance-order.")
 
+	removable := capabilityOf(dispenses)
+	removable.Interaction = append(removable.Interaction, r4.CapabilityStatementRestResourceInteraction{
+		Code: r4.TypeRestfulInteractionCreate, Documentation: new("Where the hospital has a profile, it records a dose that was taken at the cabinet."),
+	})
 	_ = write(w, http.StatusOK, r4.CapabilityStatement{ // It is constant, and encodes.
 		Name: new("Unidose"), Status: r4.PublicationStatusActive, Date: revised,
 		Kind: r4.CapabilityStatementKindInstance, FhirVersion: r4.FHIRVersion4_0_1, Format: []string{"json"},
@@ -28,9 +32,20 @@ func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 		Rest: []r4.CapabilityStatementRest{{
 			Mode:     r4.RestfulCapabilityModeServer,
 			Security: &r4.CapabilityStatementRestSecurity{Description: new("A bearer token for the hospital: the role ordering creates and cancels, pharmacist cancels by an update, and reading reads and searches.")},
-			Resource: []r4.CapabilityStatementRestResource{creatable, capabilityOf(dispenses)},
+			Resource: []r4.CapabilityStatementRestResource{
+				creatable, removable,
+				updatable(r4.ResourceTypePatient, "A link that replaces, or is replaced-by, makes two ids one patient."),
+				updatable(r4.ResourceTypeEncounter, "One that is finished discharges its patient at period.end."),
+			},
 		}},
 	})
+}
+
+func updatable(kind r4.ResourceType, meaning string) r4.CapabilityStatementRestResource {
+	return r4.CapabilityStatementRestResource{
+		Type: kind, Documentation: new(meaning + " The hospital must have a profile, and the resource is not kept."),
+		Interaction: []r4.CapabilityStatementRestResourceInteraction{{Code: r4.TypeRestfulInteractionUpdate}},
+	}
 }
 
 func capabilityOf(v view) r4.CapabilityStatementRestResource {

@@ -93,11 +93,15 @@ func (t *translation) readTaking(order *pharmacy.Order) {
 		order.Prescription = ids[0]
 	}
 	if by := t.Performer; by != nil {
-		order.By = cmp.Or(text(cmp.Or(by.Identifier, &r4.Identifier{}).Value), lastStep(unversioned(text(by.Reference))), text(by.Display))
+		order.By = nameOfPerson(by)
 	}
 	if err := pharmacy.CheckBy(order.By); err != nil {
 		t.Malformed(root+".performer", "says who took the dose, and "+err.Error())
 	}
+}
+
+func nameOfPerson(by *r4.Reference) string {
+	return cmp.Or(text(cmp.Or(by.Identifier, &r4.Identifier{}).Value), lastStep(unversioned(text(by.Reference))), text(by.Display))
 }
 
 // asOfIn returns "" unless the resource has a meta.lastUpdated that can be read.

@@ -44,5 +44,8 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 	if event.Kind == pharmacy.Released {
 		dispense.WhenHandedOver = new(event.At.Format(time.RFC3339Nano))
 	}
+	if note := event.Note(); note != "" {
+		dispense.Note = []r4.Annotation{{Text: note}}
+	}
 	return json.Marshal(shownDispense{ResourceType: "MedicationDispense", OtherMedicationDispense: dispense})
 }

@@ -38,6 +38,13 @@ func (d *door) preview(into *pharmacy.Preview, body []byte) error {
 		return err
 	}
 	keys, resource := keys{hospital: into.Hospital, present: present}, cut(string(body))
+	if kind, _ := kindOf(resource); noticeKinds[kind].read != nil && d.vocabularies.Of(keys.hospital).HasProfile() {
+		notices, err := d.readNotices(keys.hospital, kind, "", resource)
+		if err == nil {
+			into.Notices = append([]pharmacy.Notice{}, notices...)
+		}
+		return err
+	}
 	if d.withdraws(keys.hospital, resource) {
 		w, err := d.readWithdrawal(&http.Request{URL: &url.URL{}}, resource, keys)
 		if into.ID = w.OrderID; err != nil {

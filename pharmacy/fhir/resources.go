@@ -249,5 +249,5 @@ func orderID(resource string) string {
 }
 
 func needsEscape(order string) bool {
-	return strings.Contains(order, ".-") || once.SendersID(order) != order
+	return strings.Contains(order, ".-") || once.SendersID(order) != order || once.IsFact(order)
 }

@@ -60,6 +60,9 @@ func (d *door) read(v view) once.Handler {
 			}
 		}
 		record, err := d.get(r.Context(), grant, hospital, id)
+		if err == nil && once.IsFact(id) && v.kind == requests.kind { // Nobody asked for a removal.
+			err = once.ErrNotFound
+		}
 		if err != nil {
 			return err
 		}

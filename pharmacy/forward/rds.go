@@ -61,6 +61,9 @@ func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Voc
 		8: er7.Text(event.Prescription), 9: at, 16: er7.Text(event.Why()), 18: er7.Text(event.Cabinet),
 	})
 	add("RXD", map[int]er7.Field{1: "1", 2: er7.Text(cmp.Or(event.Drug, "UNK")), 3: at, 4: er7.Text(strconv.FormatInt(amount, 10)), 7: er7.Text(event.OrderID)})
+	if note := event.Note(); note != "" {
+		add("NTE", map[int]er7.Field{1: "1", 3: er7.Text(note)})
+	}
 	add("RXR", map[int]er7.Field{1: "UNK^unknown^NULLFL"}) // The message needs a route, and an order has none.
 	return message
 }

@@ -52,6 +52,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	resend.Prescriber
 	Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error)
+	Notify(ctx context.Context, grant once.Grant, hospital string, notice pharmacy.Notice, wait time.Duration) (pharmacy.Noticed, error)
 	Terms() *once.Terms
 	MaySubmit(grant once.Grant, hospital string) error
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)

@@ -62,6 +62,9 @@ type order struct {
 	// change, unless nil, is what it does to the prescription that has its id. resumes says that it only ends a hold.
 	change  *pharmacy.Change
 	resumes bool
+	// notice, unless nil, is all that it says: it is no order. inRepeatedHour says that its time is the later of two.
+	notice         *pharmacy.Notice
+	inRepeatedHour bool
 	// remark is what an AA should add, such as that it has cancelled an id which has no order.
 	remark string
 	// problems has all that a thorough reading has found.
@@ -215,6 +218,8 @@ func (o *order) isUnfinished() bool { return o.problem != nil && o.problem.again
 // send sets the order's problem, unless it returns an error.
 func (x *exchange) send(ctx context.Context, o *order, wait waits) error {
 	switch {
+	case o.notice != nil:
+		return x.notify(ctx, o, wait.now)
 	case o.cancels:
 		return x.cancel(ctx, o, wait.now)
 	case o.change != nil:

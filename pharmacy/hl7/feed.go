@@ -27,7 +27,7 @@ func (x *exchange) noteRefused() {
 		if !p.isRefusal() {
 			continue
 		}
-		if o.sequence == 0 && len(x.orders) > 0 { // It stands for the whole message.
+		if o.sequence == 0 && o.notice == nil && len(x.orders) > 0 { // It stands for the whole message.
 			o = x.orders[0]
 		}
 		x.service.NoteRefusedTask(x.grant, once.About{Tenant: cmp.Or(o.Hospital, x.facility), Subject: o.subject, ID: o.OrderID}, p.reason, p.text)

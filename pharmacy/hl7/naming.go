@@ -101,6 +101,10 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	if err != nil {
 		return err
 	}
+	if notices, isNotice := current.readNotices(ctx, p); isNotice {
+		x.orders = notices
+		return nil
+	}
 	x.orders, x.refusal = current.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) })
 	for _, agreed := range terms.Former {
 		n, err := d.keyingOf(agreed.Text)

@@ -22,6 +22,10 @@ func (*fakeDesk) Change(context.Context, once.Grant, pharmacy.Change, time.Durat
 	panic("only a hospital with a profile has prescriptions")
 }
 
+func (*fakeDesk) Notify(context.Context, once.Grant, string, pharmacy.Notice, time.Duration) (pharmacy.Noticed, error) {
+	panic("only a hospital with a profile takes notices")
+}
+
 // A ward has a profile, and a real engine that keeps its prescriptions.
 type ward struct {
 	*cellDesk

@@ -27,6 +27,16 @@ func (d *Door) preview(message []byte) (previews []pharmacy.Preview) {
 		return []pharmacy.Preview{{Problems: []string{err.Error()}}}
 	}
 	s.thorough = true
+	if notices, isNotice := s.readNotices(context.Background(), p); isNotice {
+		for _, o := range notices {
+			preview := pharmacy.Preview{Hospital: o.Hospital, ID: o.OrderID, Problems: textsOf(append(o.problems, o.problem)), IsTest: valueOf(header, 11).String() != production}
+			if len(preview.Problems) == 0 {
+				preview.Notices = []pharmacy.Notice{*o.notice}
+			}
+			previews = append(previews, preview)
+		}
+		return previews
+	}
 	orders, refusal := s.read(context.Background(), p, func(string) error { return nil })
 	ofAll := []*problem{refusal}
 	if _, others := partition(orders); len(others) > 0 {

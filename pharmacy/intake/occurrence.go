@@ -46,3 +46,9 @@ func Digest(texts ...string) string {
 	sum := sha256.Sum256(all)
 	return string(hex.AppendEncode(all[:0], sum[:12]))
 }
+
+// NameFor returns an id for something that its message gives none.
+func NameFor(parts ...string) string {
+	sum := sha256.Sum256([]byte(Digest(parts...)))
+	return "digest-" + hex.EncodeToString(sum[:16])
+}

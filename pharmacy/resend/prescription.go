@@ -85,16 +85,13 @@ func tiesWithHold(said *pharmacy.Status, p *pharmacy.Prescription) bool {
 	return resumed.Equal(held)
 }
 
-// undated is the as_of of a stop that has none. A stop is final whatever its date, and to refuse it would let doses leave.
-const undated = "1970-01-01T00:00:00Z"
-
 // StatusOf returns what a withdrawal does to the prescription that has its id. Only a stop may have an empty asOf.
 func StatusOf(w pharmacy.Withdrawal, asOf string) *pharmacy.Change {
 	status := &pharmacy.Status{Status: pharmacy.Stopped, AsOf: asOf, Why: w.Why}
 	if w.Holds {
 		status.Status = pharmacy.Held
 	} else if asOf == "" {
-		status.AsOf = undated
+		status.AsOf = pharmacy.Undated
 	}
 	change := &pharmacy.Change{Hospital: w.Hospital, ID: w.OrderID, Status: status}
 	if len(w.PatientAliases) == 0 { // A prescription keeps only the hospital's own number.

@@ -54,9 +54,11 @@ type Order struct {
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
 	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
-	Rebuilt       bool   `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	Prescription  string `protobuf:"bytes,250,opt,name=prescription,proto3" json:"prescription,omitempty"`
-	By            string `protobuf:"bytes,251,opt,name=by,proto3" json:"by,omitempty"`
+	Rebuilt      bool   `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Prescription string `protobuf:"bytes,250,opt,name=prescription,proto3" json:"prescription,omitempty"`
+	By           string `protobuf:"bytes,251,opt,name=by,proto3" json:"by,omitempty"`
+	// An encoded Movement, if it is one. Its date is then when it happened.
+	Movement      []byte `protobuf:"bytes,570,opt,name=movement,proto3" json:"movement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Order) GetBy() string {
 	return ""
 }
 
+func (x *Order) GetMovement() []byte {
+	if x != nil {
+		return x.Movement
+	}
+	return nil
+}
+
 // Names is what a message calls those around its order, so that a cancellation can be held against it.
 type Names struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -372,9 +381,11 @@ func (x *Name) GetNamespace() string {
 
 // Dose is an entry of a patient's chart.
 type Dose struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Quantity      int64                  `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	OrderedAt     string                 `protobuf:"bytes,2,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Quantity  int64                  `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	OrderedAt string                 `protobuf:"bytes,2,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	// The id of the dose that it comes off, if its quantity is negative.
+	Of            string `protobuf:"bytes,570,opt,name=of,proto3" json:"of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,11 +434,18 @@ func (x *Dose) GetOrderedAt() string {
 	return ""
 }
 
+func (x *Dose) GetOf() string {
+	if x != nil {
+		return x.Of
+	}
+	return ""
+}
+
 var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xfb\x04\n" +
+	"\fstored.proto\x12\bpharmacy\"\x98\x05\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -456,7 +474,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
 	"\arebuilt\x182 \x01(\bR\arebuilt\x12#\n" +
 	"\fprescription\x18\xfa\x01 \x01(\tR\fprescription\x12\x0f\n" +
-	"\x02by\x18\xfb\x01 \x01(\tR\x02byJ\x04\b(\x10)\"\x83\x01\n" +
+	"\x02by\x18\xfb\x01 \x01(\tR\x02by\x12\x1b\n" +
+	"\bmovement\x18\xba\x04 \x01(\fR\bmovementJ\x04\b(\x10)\"\x83\x01\n" +
 	"\x05Names\x12*\n" +
 	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x18\n" +
 	"\apatient\x18\x04 \x03(\tR\apatient\x12(\n" +
@@ -464,11 +483,12 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Name\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1c\n" +
-	"\tnamespace\x18\x03 \x01(\tR\tnamespace\"A\n" +
+	"\tnamespace\x18\x03 \x01(\tR\tnamespace\"R\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
-	"ordered_at\x18\x02 \x01(\tR\torderedAtB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
+	"ordered_at\x18\x02 \x01(\tR\torderedAt\x12\x0f\n" +
+	"\x02of\x18\xba\x04 \x01(\tR\x02ofB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (
 	file_stored_proto_rawDescOnce sync.Once

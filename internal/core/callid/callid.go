@@ -55,3 +55,12 @@ func split(call string) (parts [5]string) {
 	}
 	return parts
 }
+
+// FactSuffix ends the id of a fact's task, and of no other. See engine/facts.go.
+const FactSuffix = "~m"
+
+// IsFact is given a task's id.
+func IsFact(id string) bool { return strings.HasSuffix(id, FactSuffix) }
+
+// IsOfFact is given a call's.
+func IsOfFact(call string) bool { return IsFact(split(call)[3]) }

@@ -30,7 +30,7 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 		Fault: saved.Fault, Resolutions: saved.Resolutions, Settled: saved.Settled, Resends: saved.Resends,
 		Cancellation: saved.Cancellation, Particulars: saved.Particulars, NameEntry: saved.NameEntry, Overriding: saved.Overriding,
 		BroughtBy: saved.BroughtBy, LeftMs: saved.LeftMs, KeptFromMs: saved.KeptFromMs, WindowMs: saved.WindowMs,
-		Copied: saved.Copied, Parked: saved.Parked, Inherited: saved.Inherited, RanAt: saved.RanAt, Subject: saved.Subject,
+		Copied: saved.Copied, Parked: saved.Parked, Inherited: saved.Inherited, RanAt: saved.RanAt, Subject: saved.Subject, Raised: saved.Raised,
 	}
 	if !isZero(&rare) {
 		rare.calls = t.ownRare().calls

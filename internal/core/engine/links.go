@@ -142,7 +142,7 @@ func (t liveTask) takeStanding(settled uint64) {
 	e := t.engine
 	standing := e.subjects.Standing(t.tenantName(), t.subject())
 	switch {
-	case t.isDecided() || subjects.Same(standing, t.Subject()):
+	case t.isDecided() || t.Committed || subjects.Same(standing, t.Subject()):
 	case t.isCutOff(standing):
 		e.stop(t.saved(), &wire.Cancel{By: standing.Latest.By, Why: standing.Latest.Why})
 	case t.Position != 0 && t.Position < settled:
@@ -224,6 +224,9 @@ func (r linkedRequest) Match(id string, particulars []string) identity.Match {
 
 // cancellationAtAdmission is given the one that has overtaken the request, if any.
 func (e *Engine) cancellationAtAdmission(overtaking *wire.Signature, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
+	if plan.Fact {
+		return nil
+	}
 	if standing == nil || plan.Undated {
 		return overtaking
 	}

@@ -11,6 +11,7 @@ type rareTask struct {
 	Cancellation              *wire.Signature
 	Particulars               []string
 	NameEntry                 *wire.NameEntry
+	Raised                    []string
 	Subject                   *wire.Subject
 	Overriding                *wire.Overriding
 	RanAt                     *wire.Seat

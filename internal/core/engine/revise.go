@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
@@ -93,7 +94,7 @@ func (e *Engine) ReadDocket(tenant string, claim planning.Claim) *wire.DocketRea
 	reading, subject := e.dockets.Read(tenant, e.stateKey(tenant, claim))
 	reading.Subject, reading.Busy = e.subjects.Standing(tenant, subject), claim.State == subjects.Table && e.isSubjectBusy(tenant, claim.Key)
 	for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
-		reading.Busy = reading.Busy || !e.claimant(c).canFail()
+		reading.Busy = reading.Busy || !e.claimant(c).canFail() && !callid.IsFact(e.claimant(c).id())
 	}
 	return reading
 }

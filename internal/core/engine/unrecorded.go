@@ -46,7 +46,7 @@ func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 // returns the request of the task that it is about, if that is known.
 func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	tenant, id, _ := callid.Parse(evidence.Call)
-	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless {
+	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless || e.isOfLostFact(evidence) {
 		return nil
 	}
 	// A replay has sorted the lines of a task that has not ended from those of earlier ones under its
@@ -138,7 +138,7 @@ func (t liveTask) takeUnrecorded(attempt *wire.Evidence) {
 // Its id is taken to be a first attempt's. If the log has another, that takes its place.
 func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	index, follows := FindCall(t.engine.rules, t.engine.specOf(attempt).Follows)
-	if !follows || t.call(index).spec.Harmless || t.call(index).made() {
+	if !follows || callid.IsFact(t.id()) || t.call(index).spec.Harmless || t.call(index).made() {
 		return
 	}
 	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: callid.Version(attempt.Call)}

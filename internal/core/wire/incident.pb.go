@@ -48,6 +48,8 @@ type Incident struct {
 	Stray bool `protobuf:"varint,13,opt,name=stray,proto3" json:"stray,omitempty"`
 	// Set once a person has closed it.
 	Closed *Signature `protobuf:"bytes,14,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The rules raised it, under a kind of their own. It is no proof against a system.
+	Raised bool `protobuf:"varint,590,opt,name=raised,proto3" json:"raised,omitempty"`
 	// For a fault in the rules, what they did wrong.
 	Fault string `protobuf:"bytes,15,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The name of the instance that the call went to.
@@ -185,6 +187,13 @@ func (x *Incident) GetClosed() *Signature {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *Incident) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
 }
 
 func (x *Incident) GetFault() string {
@@ -456,7 +465,7 @@ var File_incident_proto protoreflect.FileDescriptor
 
 const file_incident_proto_rawDesc = "" +
 	"\n" +
-	"\x0eincident.proto\x12\aunidose\"\xf9\x03\n" +
+	"\x0eincident.proto\x12\aunidose\"\x92\x04\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -473,7 +482,8 @@ const file_incident_proto_rawDesc = "" +
 	"\x05at_ms\x18\v \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05taken\x18\f \x01(\bR\x05taken\x12\x14\n" +
 	"\x05stray\x18\r \x01(\bR\x05stray\x12*\n" +
-	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x14\n" +
+	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x17\n" +
+	"\x06raised\x18\xce\x04 \x01(\bR\x06raised\x12\x14\n" +
 	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
 	"\binstance\x18\xba\x04 \x01(\tR\binstance\x12!\n" +
 	"\fsent_request\x18\x10 \x01(\fR\vsentRequest\x12%\n" +

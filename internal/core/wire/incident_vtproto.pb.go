@@ -79,6 +79,9 @@ func (this *Incident) EqualVT(that *Incident) bool {
 	if this.Instance != that.Instance {
 		return false
 	}
+	if this.Raised != that.Raised {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -184,6 +187,18 @@ func (m *Incident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Raised {
+		i--
+		if m.Raised {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Instance) > 0 {
 		i -= len(m.Instance)
@@ -594,6 +609,9 @@ func (m *Incident) SizeVT() (n int) {
 	l = len(m.Instance)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Raised {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1259,6 +1277,26 @@ func (m *Incident) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Instance = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Raised = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2165,6 +2165,8 @@ type Task struct {
 	NameEntry *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
 	// The standing that it goes by, if its subject has one.
 	Subject *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The kinds of the incidents that its rules have raised.
+	Raised []string `protobuf:"bytes,571,rep,name=raised,proto3" json:"raised,omitempty"`
 	// Where its clients saw it run, if a replay has run it again elsewhere. See engine/seat.go.
 	RanAt         *Seat `protobuf:"bytes,1620,opt,name=ran_at,json=ranAt,proto3" json:"ran_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2547,6 +2549,13 @@ func (x *Task) GetNameEntry() *NameEntry {
 func (x *Task) GetSubject() *Subject {
 	if x != nil {
 		return x.Subject
+	}
+	return nil
+}
+
+func (x *Task) GetRaised() []string {
+	if x != nil {
+		return x.Raised
 	}
 	return nil
 }
@@ -4300,7 +4309,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xbf\r\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xd8\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4364,7 +4373,8 @@ const file_state_proto_rawDesc = "" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
-	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12%\n" +
+	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
+	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
 	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +

@@ -1096,6 +1096,15 @@ func (this *Task) EqualVT(that *Task) bool {
 	if !this.Subject.EqualVT(that.Subject) {
 		return false
 	}
+	if len(this.Raised) != len(that.Raised) {
+		return false
+	}
+	for i, vx := range this.Raised {
+		vy := that.Raised[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -3356,6 +3365,17 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.Raised) > 0 {
+		for iNdEx := len(m.Raised) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Raised[iNdEx])
+			copy(dAtA[i:], m.Raised[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Raised[iNdEx])))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if m.Subject != nil {
 		size, err := m.Subject.MarshalToSizedBufferVT(dAtA[:i])
@@ -6034,6 +6054,12 @@ func (m *Task) SizeVT() (n int) {
 	if m.Subject != nil {
 		l = m.Subject.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Raised) > 0 {
+		for _, s := range m.Raised {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -12751,6 +12777,38 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Raised = append(m.Raised, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -17967,6 +18025,42 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Subject.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Raised = append(m.Raised, stringValue)
 			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {

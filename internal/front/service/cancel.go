@@ -61,7 +61,7 @@ type Withdrawal struct {
 
 // Withdraw is Cancel for such a door.
 func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
-	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckTaskID(s.idField, w.ID), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
+	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckName(s.idField, engine.SendersID(w.ID)), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
 		return nil, err
 	}
 	cancel := &wire.Cancel{

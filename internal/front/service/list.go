@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
@@ -41,6 +42,8 @@ type List struct {
 	Next string
 	// At is the cell's time when it was made.
 	At time.Time
+
+	next *engine.ListPlace
 }
 
 // States names all that a task can be in.
@@ -48,7 +51,7 @@ func (s Service) States() []string {
 	return []string{record.Pending, record.InDoubt, s.App.Done, engine.Rejected, engine.Failed, engine.Unexplained}
 }
 
-// List returns a page of the tasks that are in flight, are parked or have a record.
+// List returns a page of the tasks that are in flight, are parked or have a record. It leaves facts out.
 func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*List, error) {
 	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
 		return nil, err
@@ -57,17 +60,24 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	if err != nil {
 		return nil, err
 	}
-	var begun *engine.List
-	var list *List
-	var nowMS int64
-	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
-		tasks, next := view.FinishList(begun)
-		list, err = s.decodeList(tasks, next, q.Only)
-		return sizeOf(tasks), err
-	})
+	list, err := s.page(ctx, grant, query, func(id string) bool { return !callid.IsFact(id) && (q.Only == nil || q.Only(id)) })
 	if err == nil {
 		err = s.noteListed(ctx, grant, q, list.Records)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+func (s Service) page(ctx context.Context, grant access.Grant, query engine.ListQuery, only func(id string) bool) (list *List, err error) {
+	var begun *engine.List
+	var nowMS int64
+	err = s.scan(ctx, grant, query.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
+		tasks, next := view.FinishList(begun)
+		list, err = s.decodeList(tasks, next, only)
+		return sizeOf(tasks), err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +113,7 @@ func cursorOf(place engine.ListPlace) string {
 }
 
 func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace, only func(id string) bool) (*List, error) {
-	list := &List{}
+	list := &List{next: next}
 	if next != nil {
 		list.Next = cursorOf(*next)
 	}
@@ -112,7 +122,7 @@ func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace, only func(id
 		if err != nil {
 			return nil, err
 		}
-		if only == nil || only(task.Id) {
+		if only(task.Id) {
 			list.Records = append(list.Records, task)
 		}
 	}
@@ -122,13 +132,51 @@ func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace, only func(id
 // noteListed puts a page in the trail of its tenant, and in that of each subject that it shows.
 func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery, shown []*record.Record) error {
 	what := s.App.Words.Task + "s"
-	page := eventOf(grant, what, q.Tenant, q.Subject, "")
 	if q.Subject != "" {
-		return s.noteRead(ctx, page)
+		return s.noteRead(ctx, eventOf(grant, what, q.Tenant, q.Subject, ""))
 	}
+	tasks := make([]Shown, len(shown))
+	for i, task := range shown {
+		tasks[i] = Shown{task.Subject(), task.Id}
+	}
+	return s.NoteShown(ctx, grant, what, q.Tenant, tasks)
+}
+
+// Scan is once.Server.Scan, but for the trail.
+func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, from, to time.Time, visit func(*record.Record) error) error {
+	if err := s.Allow(grant, access.Reading, tenant); err != nil {
+		return err
+	}
+	below := &engine.ListPlace{AdmittedMS: engine.ListTop.AdmittedMS}
+	if !to.IsZero() {
+		below.AdmittedMS = to.Add(time.Millisecond - 1).UnixMilli()
+	}
+	for below != nil {
+		list, err := s.page(ctx, grant, engine.ListQuery{Tenant: tenant, Below: *below, Limit: MaxListed}, func(string) bool { return true })
+		if err != nil {
+			return err
+		}
+		for _, task := range list.Records {
+			if task.AdmittedAt().Before(from) {
+				return nil
+			}
+			if err := visit(task); err != nil {
+				return err
+			}
+		}
+		below = list.next
+	}
+	return nil
+}
+
+// Shown is a task that a client is told of.
+type Shown struct{ Subject, ID string }
+
+// NoteShown puts a report in the trail of its tenant, and in that of each subject that it shows.
+func (s Service) NoteShown(ctx context.Context, grant access.Grant, what, tenant string, shown []Shown) error {
 	events := make([]*wire.Event, len(shown))
 	for i, task := range shown {
-		events[i] = eventOf(grant, what, q.Tenant, task.Subject(), task.Id)
+		events[i] = eventOf(grant, what, tenant, task.Subject, task.ID)
 	}
-	return s.noteRead(ctx, page, events...)
+	return s.noteRead(ctx, eventOf(grant, what, tenant, "", ""), events...)
 }

@@ -26,6 +26,9 @@ type Running struct {
 // Admit is Submit with no wait. But if it admits the task, it may return a Running in place of the
 // record, which waits that long for the task's end. So the request passes through the log only once.
 func (s Service) Admit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, *Running, error) {
+	if err := s.allowSubmission(grant, tenant, id); err != nil {
+		return nil, nil, err
+	}
 	r := &Running{service: s, grant: grant, began: time.Now()}
 	r.sequel = replica.Sequel{Wait: wait, Ended: r.end}
 	task, answer, err := s.submit(ctx, grant, tenant, id, request, 0, &r.sequel)

@@ -19,6 +19,14 @@ import (
 // Submit admits a request, in its stored form, unless it was admitted before, and waits
 // for its task to end. After wait it returns the record as it stands.
 func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, error) {
+	if err := s.allowSubmission(grant, tenant, id); err != nil {
+		return nil, err
+	}
+	return s.Report(ctx, grant, tenant, id, request, wait)
+}
+
+// Report is Submit for a caller that has checked the grant and the id, which may be a fact's.
+func (s Service) Report(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, error) {
 	task, answer, err := s.submit(ctx, grant, tenant, id, request, wait, nil)
 	if task != nil || err != nil {
 		return task, err
@@ -28,9 +36,6 @@ func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id stri
 
 // submit returns the log's answer, unless it has no need to ask.
 func (s Service) submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration, sequel *replica.Sequel) (*record.Record, replica.Answer, error) {
-	if err := s.allowSubmission(grant, tenant, id); err != nil {
-		return nil, replica.Answer{}, err
-	}
 	if s.mayBeStored(tenant, id) {
 		if task, err := s.answerResend(ctx, grant, tenant, id, request, wait); task != nil || err != nil {
 			return task, replica.Answer{}, err

@@ -257,6 +257,9 @@ func (s *search) appOf(life []outside.Action) *app.Definition {
 
 // callBefore names the call that the rules made before the one with that id, or returns "".
 func (s *search) callBefore(call string) string {
+	if callid.IsOfFact(call) {
+		return ""
+	}
 	rules := s.App.At(callid.Version(call)).Rules
 	index, _ := engine.FindCall(rules, callid.Name(call))
 	return rules.Calls()[index].Follows

@@ -41,7 +41,7 @@ func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Ac
 	isAct := func(line outside.Action) bool { return !isHarmless(s.App, line.Call) }
 	mayBeRejected := task.Position == 0 && len(lines) > 0 && !slices.ContainsFunc(lines, isAct)
 	for _, spec := range s.App.Rules.Calls() {
-		if !s.mayComeNext(lines, spec) {
+		if factMayMake := callid.IsFact(task.ID) && !spec.Harmless && !hasCall(lines, spec.Name); !factMayMake && !s.mayComeNext(lines, spec) {
 			continue
 		}
 		for _, label := range s.logsOf(callid.System(spec.Name), task.Tenant) {

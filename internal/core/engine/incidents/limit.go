@@ -1,8 +1,10 @@
 package incidents
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
@@ -15,12 +17,14 @@ const (
 	maxOpen = 2048
 	// MaxReported bounds those that are kept, open or closed, on a person's evidence.
 	MaxReported = 4096
+	// maxRaised bounds those that the rules have raised.
+	maxRaised = 4096
 )
 
 // isOpenProof leaves out the faults of the rules. Each of those holds up only its own task,
 // and its tenant's share of the tasks in flight bounds them.
 func (l *Ledger) isOpenProof(incident *wire.Incident) bool {
-	return incident.Kind != RulesFault && l.IsOpen(incident)
+	return incident.Kind != RulesFault && !incident.Raised && l.IsOpen(incident)
 }
 
 // IsFull reports whether the cell must stop what raises incidents, since none is ever dropped.
@@ -62,4 +66,27 @@ func (l *Ledger) RoomForEvidence(tenant string) error {
 		return errors.New("too many incidents have been raised on evidence: bring this again once some have passed retention")
 	}
 	return nil
+}
+
+// MakeRoomForRaised drops one at the bound: the oldest that is closed, or else the oldest of the tenant that has the most.
+// Clients' requests cause them, so to refuse one, or to halt, would let any sender stop the cell. Its event stays.
+func (l *Ledger) MakeRoomForRaised() {
+	isRaised := func(incident *wire.Incident) bool { return incident.Raised }
+	if len(l.all) < maxRaised || l.count(isRaised) < maxRaised {
+		return
+	}
+	raised, byTenant := slices.DeleteFunc(slices.Clone(l.all), func(incident *wire.Incident) bool { return !isRaised(incident) }), map[string]int{}
+	for _, incident := range raised {
+		byTenant[TenantOf(incident)]++
+	}
+	crowd := func(incident *wire.Incident) int {
+		if !l.IsOpen(incident) {
+			return math.MaxInt
+		}
+		return byTenant[TenantOf(incident)]
+	}
+	dropped := slices.MinFunc(raised, func(a, b *wire.Incident) int {
+		return cmp.Or(cmp.Compare(crowd(b), crowd(a)), cmp.Compare(a.AtMs, b.AtMs))
+	})
+	l.all = slices.DeleteFunc(l.all, func(incident *wire.Incident) bool { return incident == dropped })
 }

@@ -18,6 +18,9 @@ type Plan struct {
 	ReadBy uint32
 	// Subject is whom or what the task is about. The trail is searched by it.
 	Subject string
+	// Fact says that the task tells of something that has happened. It may name another task, and supersede that.
+	Fact, Supersedes bool
+	Names            string
 	// Claims are the stored values that the task may read or change.
 	Claims []Claim
 	// Lanes has one for each call. Calls to one system with the same lane keep position

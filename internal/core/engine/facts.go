@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A fact is a task that tells of something that has happened already. It is admitted as Committed, with its position,
+// so it can't fail or be cancelled, and all later tasks find it in its lanes. Its id tells it from other tasks, even in an action log.
+//
+// No log has enough to rebuild one. So a restored cell waits for its sender to send it again, and tells the rules that it may be a repeat.
+
+// Recorded is the result of a fact that has succeeded.
+const Recorded = "recorded"
+
+// receiveFact lets the rules complete a new fact's request. No date is too old for one.
+func (e *Engine) receiveFact(tenant string, program Program) (request []byte) {
+	plan, named := program.Plan(), &wire.Task{}
+	if plan.Names != "" {
+		named = e.cancellable(tenant, plan.Names)
+	}
+	forgottenMS := max(e.ages.ForgottenMS(tenant), e.ages.PassedOverMS(tenant), e.ages.LostUntilMS(tenant))
+	return program.Receive(named.Request, forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS))
+}
+
+// beginFact ends its admission.
+func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan) {
+	t.takePosition()
+	t.Committed = true
+	if e := t.engine; plan.Supersedes && plan.Names != "" && !callid.IsFact(plan.Names) {
+		e.stop(e.cancellable(admit.Tenant, strings.Clone(plan.Names)), &wire.Cancel{By: admit.By, Door: admit.Door, Why: admit.Id + " has taken its place"})
+	}
+}
+
+// Earlier returns the task that answers for an id, as an encoded wire.Task, or nothing unless that comes before this one.
+// It waits until that has let go of its state, and has the replies to its harmless calls.
+func (t liveTask) Earlier(id string) (task []byte, ready bool) {
+	if !t.beginClaimStep() {
+		return nil, false
+	}
+	asked := markOfClaim(&planning.Claim{Key: id})
+	if t.engine.pass.readBytes == len(t.bytes(t.readsText)) {
+		if found, settled := t.findEarlier(id); settled {
+			t.keepRead(read{asked, found})
+		}
+	}
+	if !t.Stopped() {
+		task, ready = t.nextRead(asked)
+	}
+	t.endStep()
+	return task, ready
+}
+
+func (t liveTask) findEarlier(id string) (found []byte, settled bool) {
+	e := t.engine
+	if !t.HoldsClaims {
+		t.Misused("the rules read more when they were run again than they had before Commit")
+		return nil, false
+	}
+	task := e.cancellable(t.tenantName(), id)
+	if task.Request == nil || task.Cell == e.cell && (task.Position == 0 || task.Position >= t.Position) {
+		return nil, true
+	}
+	if running := e.named(taskKey{task.Tenant, task.Id}); running.exists() && running.mayLearnMore() {
+		t.follow(running)
+		return nil, false
+	}
+	return wire.Marshal(&wire.Task{Id: task.Id, Request: task.Request, AdmittedMs: task.AdmittedMs, Notes: task.Notes, Calls: task.Calls, CallNames: task.CallNames}), true
+}
+
+// mayLearnMore goes by the saved state alone.
+func (t liveTask) mayLearnMore() bool {
+	for i := range t.callCount() {
+		if call := t.call(i); call.spec.Harmless && call.unfinished() {
+			return true
+		}
+	}
+	return t.HoldsClaims || t.Suspended
+}
+
+// Raise opens an incident of the rules' own kind, once for each task. Only one that can no longer fail may.
+func (t liveTask) Raise(kind string) {
+	if t.awaitDate(); t.canFail() {
+		t.Misused("the rules raised an incident while their task could still fail")
+	}
+	if !t.beginStep() {
+		return
+	}
+	if !slices.Contains(t.rare().Raised, kind) {
+		kind = strings.Clone(kind)
+		t.ownRare().Raised = append(t.rare().Raised, kind)
+		t.engine.incidents.MakeRoomForRaised()
+		id := t.call(0).attemptID()
+		t.engine.raise(&wire.Incident{Id: id + "/" + kind, Kind: kind, Call: id, Request: bytes.Clone(t.request()), AdmittedMs: t.AdmittedMs, Raised: true})
+	}
+	t.endStep()
+}
+
+// isOfLostFact reports whether an attempt was made for a fact that a restore has lost. The cell may hold its resend.
+func (e *Engine) isOfLostFact(attempt *wire.Evidence) bool {
+	tenant, id, _ := callid.Parse(attempt.Call)
+	if !callid.IsFact(id) {
+		return false
+	}
+	held, lostMS := e.held(tenant, id), e.ages.LostUntilMS(tenant)
+	if held == nil && e.state.Replay != nil {
+		return true
+	}
+	return e.timeOf(attempt) < lostMS && (held == nil || callNamed(held, callid.Name(attempt.Call)).GetStage() == wire.Call_DROPPED)
+}

@@ -1,0 +1,187 @@
+package pharmacy
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/drugcode"
+)
+
+// The ledger is made from the records for each page, so no order pays for it.
+
+// A LedgerQuery asks for one page. Only Hospital is required.
+type LedgerQuery struct {
+	Hospital, Cabinet, Drug string
+	// From and To are in RFC 3339. They bound the time at which a line was admitted, and To is left out.
+	From, To       string
+	OnlyControlled bool
+	// Limit and After are as in a once.ListQuery.
+	Limit int
+	After string
+}
+
+// A Ledger is one page. Its lines go bin by bin, and within a bin in the serial order.
+type Ledger struct {
+	Lines []LedgerLine `json:"lines"`
+	Next  string       `json:"next,omitempty"`
+}
+
+// A LedgerLine is a release or a movement.
+type LedgerLine struct {
+	Cabinet string `json:"cabinet"`
+	Drug    string `json:"drug"`
+	// Kind is Released, or a movement's. A movement's OrderID is its once.FactID, and Of is what it names.
+	Kind         string    `json:"kind"`
+	OrderID      string    `json:"order_id"`
+	Of           string    `json:"of,omitempty"`
+	Effect       string    `json:"effect,omitempty"`
+	Patient      string    `json:"patient"`
+	Quantity     int64     `json:"quantity"`
+	At           time.Time `json:"at"`
+	AdmittedAt   time.Time `json:"admitted_at"`
+	By           string    `json:"by,omitempty"`
+	Witness      string    `json:"witness,omitempty"`
+	Prescription string    `json:"prescription,omitempty"`
+	Moves        uint64    `json:"moves,omitempty"`
+	Position     uint64    `json:"position"`
+	// Controlled is true also of a movement that the formulary has not been heard on. Entry is the register's, once there is one.
+	Controlled bool  `json:"controlled"`
+	Entry      int64 `json:"entry,omitempty"`
+	// Remaining is the cabinet's word after a release. Skip, unless zero, is how much less that is than the lines
+	// since the bin's last release explain. After a refill it is negative.
+	Remaining *int64 `json:"remaining,omitempty"`
+	Skip      int64  `json:"skip,omitempty"`
+}
+
+// A ledgerPlace is where a line comes.
+type ledgerPlace struct {
+	Cabinet, Drug   string
+	Moves, Position uint64
+}
+
+func (l *LedgerLine) place() ledgerPlace { return ledgerPlace{l.Cabinet, l.Drug, l.Moves, l.Position} }
+
+func (p ledgerPlace) compare(q ledgerPlace) int {
+	return cmp.Or(cmp.Compare(p.Cabinet, q.Cabinet), cmp.Compare(p.Drug, q.Drug), cmp.Compare(p.Moves, q.Moves), cmp.Compare(p.Position, q.Position))
+}
+
+// A ledgerCursor has the last line's place, and what its bin's next release is held against.
+type ledgerCursor struct {
+	ledgerPlace
+	Remaining       *int64
+	Taken, Returned int64
+}
+
+// pass marks a release that skips. A cabinet's count may leave out its movements, or only its returns, which go to a box of their own.
+func (c *ledgerCursor) pass(line *LedgerLine) {
+	if c.Cabinet != line.Cabinet || c.Drug != line.Drug {
+		*c = ledgerCursor{}
+	}
+	switch c.ledgerPlace = line.place(); {
+	case line.Effect == NewDose:
+		c.Taken += line.Quantity
+	case line.Kind == Returned:
+		c.Returned += line.Quantity
+	case line.Remaining != nil:
+		if c.Remaining != nil {
+			if gone := *c.Remaining - line.Quantity - *line.Remaining; gone != 0 && gone != c.Taken {
+				line.Skip = gone - c.Taken + c.Returned
+			}
+		}
+		c.Remaining, c.Taken, c.Returned = line.Remaining, 0, 0
+	}
+}
+
+// Ledger reads all the hospital's records of that time, and keeps no more than two pages of them.
+func (s Service) Ledger(ctx context.Context, grant once.Grant, q LedgerQuery) (*Ledger, error) {
+	scan, cursor, err := q.scan()
+	if err = cmp.Or(s.MayRead(grant, q.Hospital), err); err != nil {
+		return nil, err
+	}
+	limit, lines := cmp.Or(q.Limit, once.DefaultListed), []LedgerLine{}
+	trim := func() {
+		slices.SortFunc(lines, func(a, b LedgerLine) int { return a.place().compare(b.place()) })
+		lines = lines[:min(len(lines), limit+1)]
+	}
+	page := &Ledger{}
+	err = s.Scan(ctx, grant, scan, func(r *once.Record[order]) {
+		if line, isLine := q.lineOf(r); isLine && line.place().compare(cursor.ledgerPlace) > 0 {
+			if lines = append(lines, line); len(lines) > 2*limit {
+				trim()
+			}
+		}
+	}, func() (shown []once.About) {
+		trim()
+		page.Lines = lines[:min(len(lines), limit)]
+		for i := range page.Lines {
+			cursor.pass(&page.Lines[i])
+			shown = append(shown, once.About{Subject: lines[i].Patient, ID: lines[i].OrderID})
+		}
+		return shown
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(lines) > limit {
+		encoded, _ := json.Marshal(cursor) // It has only texts and numbers.
+		page.Next = base64.RawURLEncoding.EncodeToString(encoded)
+	}
+	return page, nil
+}
+
+func (q LedgerQuery) scan() (scan once.Scan, cursor ledgerCursor, err error) {
+	scan = once.Scan{Tenant: q.Hospital, What: "ledger"}
+	bound := func(field, text string) time.Time {
+		if text == "" {
+			return time.Time{}
+		}
+		at, problem := momentOf(field, text)
+		err = cmp.Or(err, problem)
+		return time.Unix(0, at.GetNs())
+	}
+	scan.From, scan.To = bound("from", q.From), bound("to", q.To)
+	if q.Limit < 0 || q.Limit > once.MaxListed {
+		err = &once.FieldError{Field: "limit", Problem: fmt.Sprintf("must be from 1 to %d", once.MaxListed)}
+	}
+	if encoded, problem := base64.RawURLEncoding.DecodeString(q.After); q.After != "" && (problem != nil || json.Unmarshal(encoded, &cursor) != nil) {
+		err = &once.FieldError{Field: "after", Problem: "must be the next of an earlier page"}
+	}
+	return scan, cursor, cmp.Or(err, once.CheckName("cabinet", cmp.Or(q.Cabinet, "any")), once.CheckName("drug", cmp.Or(q.Drug, "any")))
+}
+
+// lineOf copies its texts, which point into a whole page of records.
+func (q LedgerQuery) lineOf(r *once.Record[order]) (line LedgerLine, isLine bool) {
+	o := r.Request
+	if cmp.Or(q.Cabinet, o.cabinet) != o.cabinet || drugcode.Canonical(cmp.Or(q.Drug, o.drug)) != o.chartedDrug() {
+		return line, false
+	}
+	line = LedgerLine{
+		Cabinet: o.cabinet, Drug: o.chartedDrug(), Kind: Released, OrderID: r.ID, Patient: o.patient, Quantity: o.quantity,
+		AdmittedAt: r.AdmittedAt, By: o.by, Prescription: o.prescription, Moves: r.Moves, Position: r.Position,
+	}
+	var bin release
+	if o.isMovement() {
+		m := o.asMovement()
+		line.Kind, line.Of, line.Witness, line.Effect, line.At = m.Kind, m.OrderId, m.Witness, effectIn(r.Note("effect")), o.happenedAt().UTC()
+	} else if bin.UnmarshalJSON(r.Reply(cabinet)) == nil && bin.Released {
+		line.At, line.Remaining = r.MadeAt(cabinet), &bin.Remaining
+	} else {
+		return line, false
+	}
+	var drug listing
+	var entry registerEntry
+	_ = entry.UnmarshalJSON(r.Reply(register)) // With no reply it has no entry.
+	line.Entry, line.Controlled = entry.Entry, drug.UnmarshalJSON(r.Reply(formulary)) != nil || drug.Controlled || entry.Entry > 0
+	for _, text := range []*string{&line.Cabinet, &line.Drug, &line.Kind, &line.OrderID, &line.Of, &line.Patient, &line.By, &line.Witness, &line.Prescription} {
+		*text = strings.Clone(*text)
+	}
+	return line, line.Controlled || !q.OnlyControlled
+}
