@@ -26,6 +26,9 @@ const maxCourse = settings.MaxCourse
 // merge gives the same prescription for the same messages, in whatever order and however often they come.
 func merge(filed filed, change *stored.Prescription) error {
 	p := filed.Terms
+	if p.Terms == nil && change.OnlyIfPrescribed {
+		return nil
+	}
 	isItsPatient := func(id string) bool { return id == p.Terms.Patient || slices.Contains(filed.Subject.Linked, id) }
 	if p.Terms != nil && len(change.Patients) > 0 && !slices.ContainsFunc(change.Patients, isItsPatient) {
 		return errors.New("that prescription is for another patient, and was not changed")
