@@ -36,6 +36,10 @@ type Recovery struct {
 	// unfence takes any such reply for a sign that an empty log of the call that Follows it is not whole.
 	Ends func(call string, reply json.RawMessage) bool
 
+	// Unlogged names the facts, revisions and changes of subjects that the App takes, such as "refunds and mandates".
+	// With it, unfence names the lost time, whose senders must send those again.
+	Unlogged string
+
 	// Counts has, by the name of an outside system, a count that its replies carry.
 	Counts map[string]Count
 
@@ -76,7 +80,7 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
-		Rebuilds: a.Recovery.Rebuild != nil, Owes: a.Recovery.Owes, Ends: a.Recovery.Ends,
+		Rebuilds: a.Recovery.Rebuild != nil, Unlogged: a.Recovery.Unlogged, Owes: a.Recovery.Owes, Ends: a.Recovery.Ends,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
 	var names, systems []string

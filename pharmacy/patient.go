@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -138,7 +139,7 @@ func (l Link) show(r *once.SubjectReading, err error) (*Linkage, error) {
 	if err != nil {
 		return nil, err
 	}
-	ids := slices.Sorted(slices.Values(append(r.Linked, l.Patient)))
+	ids := idsOf(l.Patient, r)
 	said := r.Links[l.SameAs]
 	l.AsOf, l.Why = textOf(said.Dated), said.Why
 	return &Linkage{Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled}, nil
@@ -164,6 +165,42 @@ func (s Service) Discharged(ctx context.Context, grant once.Grant, d Discharge) 
 		return nil, ErrNoDischarge
 	}
 	return d.show(r), nil
+}
+
+// Patient is all that has been said of one id. Links has those that hold, and Discharges the latest first.
+type Patient struct {
+	Hospital   string        `json:"hospital"`
+	Patient    string        `json:"patient"`
+	IDs        []string      `json:"ids"`
+	Links      []*Linkage    `json:"links"`
+	Discharges []*Discharged `json:"discharges"`
+	Unsettled  bool          `json:"unsettled,omitempty"`
+}
+
+// Patient reads any id, since a cell has no list of patients.
+func (s Service) Patient(ctx context.Context, grant once.Grant, hospital, id string) (*Patient, error) {
+	r, err := s.ReadSubject(ctx, grant, once.Query{Tenant: hospital, Key: id, What: "patient"})
+	if err != nil {
+		return nil, err
+	}
+	p := &Patient{hospital, id, idsOf(id, r), []*Linkage{}, []*Discharged{}, r.Unsettled}
+	for _, other := range p.IDs {
+		if said, isDirect := r.Links[other]; isDirect && !said.Undone {
+			link, _ := Link{Hospital: hospital, Patient: id, SameAs: other}.show(r, nil)
+			p.Links = append(p.Links, link)
+		}
+	}
+	latestFirst := func(a, b string) int {
+		return cmp.Or(r.CutOffs[b].Dated.Compare(r.CutOffs[a].Dated), cmp.Compare(a, b))
+	}
+	for _, visit := range slices.SortedFunc(maps.Keys(r.CutOffs), latestFirst) {
+		p.Discharges = append(p.Discharges, Discharge{Hospital: hospital, Patient: id, Visit: visit}.show(r))
+	}
+	return p, nil
+}
+
+func idsOf(patient string, r *once.SubjectReading) []string {
+	return slices.Sorted(slices.Values(append([]string{patient}, r.Linked...)))
 }
 
 func (d Discharge) show(r *once.SubjectReading) *Discharged {

@@ -191,12 +191,20 @@ func (s Service) doses(ctx context.Context, grant once.Grant, query once.Query) 
 	if err != nil {
 		return nil, err
 	}
+	return ShowDoses(reading), nil
+}
+
+// A ChartLine is a dose, or something that has come off one.
+type ChartLine = once.Entry[dose]
+
+// ShowDoses returns what a door shows of a chart.
+func ShowDoses(reading once.Reading[[]ChartLine]) *Doses {
 	left := whatIsLeft(reading.Value)
 	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(left))}
 	for i, entry := range left {
 		answer.Doses[i] = Dose{entry.ID, entry.Tag, entry.Value.quantity, entry.Value.orderedAt, entry.AdmittedAt}
 	}
-	return answer, nil
+	return answer
 }
 
 // ExtraDoses returns a record for each of a patient's recent doses that no order's own shows.

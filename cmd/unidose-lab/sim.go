@@ -17,10 +17,10 @@ import (
 
 func newSimCommand() *cobra.Command {
 	var (
-		first                     uint64
-		seeds, maxFailures        int
-		trace, crowd, prescribing bool
-		oraclePath                string
+		first                           uint64
+		seeds, maxFailures              int
+		trace, crowd, prescribing, ward bool
+		oraclePath                      string
 	)
 	command := &cobra.Command{
 		Use:   "sim",
@@ -52,6 +52,9 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 			if prescribing {
 				load = pharmacysim.Prescribing
 			}
+			if ward {
+				load = pharmacysim.Ward
+			}
 			play := func(seed uint64) sim.Result {
 				result := run(load, seed, story)
 				if oraclePath != "" {
@@ -73,6 +76,7 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 	flags.BoolVar(&trace, "trace", false, "run one seed, and print all that happens in it")
 	flags.BoolVar(&crowd, "crowd", false, "place four times the orders, in bursts of up to 300")
 	flags.BoolVar(&prescribing, "prescribing", false, "put most orders under prescriptions, which change meanwhile")
+	flags.BoolVar(&ward, "ward", false, "add links, discharges and movements to --prescribing")
 	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command

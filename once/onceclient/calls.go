@@ -60,6 +60,8 @@ type CallAttempts struct {
 	WindowUS int64 `json:"window_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
+	// RememberedUS, unless zero, is a time up to which it has forgotten nothing.
+	RememberedUS int64 `json:"remembered_us,omitempty"`
 	// FencedAdmission is the last admission number that it had.
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.

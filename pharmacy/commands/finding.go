@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -12,16 +13,17 @@ import (
 
 // A finding is what check prints of one order or prescription.
 type finding struct {
-	File     string           `json:"file"`
-	Message  int              `json:"message"`
-	Hospital string           `json:"hospital,omitempty"`
-	ID       string           `json:"id,omitempty"`
-	Order    *pharmacy.Order  `json:"order,omitempty"`
-	Terms    *pharmacy.Terms  `json:"terms,omitempty"`
-	Status   *pharmacy.Status `json:"status,omitempty"`
-	Cancels  bool             `json:"cancels,omitempty"`
-	Problems []string         `json:"problems,omitempty"`
-	IsTest   bool             `json:"test,omitempty"`
+	File     string            `json:"file"`
+	Message  int               `json:"message"`
+	Hospital string            `json:"hospital,omitempty"`
+	ID       string            `json:"id,omitempty"`
+	Order    *pharmacy.Order   `json:"order,omitempty"`
+	Terms    *pharmacy.Terms   `json:"terms,omitempty"`
+	Status   *pharmacy.Status  `json:"status,omitempty"`
+	Notices  []pharmacy.Notice `json:"notices,omitzero"`
+	Cancels  bool              `json:"cancels,omitempty"`
+	Problems []string          `json:"problems,omitempty"`
+	IsTest   bool              `json:"test,omitempty"`
 }
 
 func findingOf(file string, message int, p pharmacy.Preview) finding {
@@ -29,7 +31,7 @@ func findingOf(file string, message int, p pharmacy.Preview) finding {
 	if len(p.Problems) > 0 {
 		return f
 	}
-	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil && !p.Change.OnlyIfPrescribed {
+	if f.Order, f.Cancels, f.Notices = p.Order, p.Withdrawal != nil, p.Notices; p.Change != nil && !p.Change.OnlyIfPrescribed {
 		f.Terms, f.Status = p.Change.Terms, p.Change.Status
 	}
 	return f
@@ -70,7 +72,28 @@ func (f finding) deeds() (deeds []string) {
 	} else if f.Cancels {
 		deeds = append(deeds, "cancel the order")
 	}
+	for _, notice := range f.Notices {
+		deeds = append(deeds, noticeDeed(notice))
+	}
+	if len(deeds) == 0 {
+		return []string{changesNothing}
+	}
 	return deeds
+}
+
+const changesNothing = "change nothing"
+
+func noticeDeed(n pharmacy.Notice) string {
+	switch l, d, m := n.Link, n.Discharge, n.Movement; {
+	case l != nil:
+		return fmt.Sprintf("take %s and %s for one patient, as of %s", l.Patient, l.SameAs, l.AsOf)
+	case d != nil:
+		return fmt.Sprintf("discharge patient %s from visit %s at %s", d.Patient, d.Visit, d.At)
+	case m != nil:
+		return fmt.Sprintf("record %d of %s as %s for patient %s at cabinet %s, at %s, by %q, with %s, of %s",
+			m.Quantity, m.Drug, m.Kind, m.Patient, m.Cabinet, m.At, m.By, strconv.Quote(cmp.Or(m.Witness, "no witness")), cmp.Or(m.OrderID, "no order"))
+	}
+	return changesNothing
 }
 
 func orderDeed(o *pharmacy.Order) string {

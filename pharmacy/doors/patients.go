@@ -10,6 +10,9 @@ import (
 // routePatients adds links and discharges to the JSON door.
 func routePatients(service pharmacy.Service) {
 	const link, discharge = " /v1/hospitals/{hospital}/patients/{patient}/same-as/{same_as}", " /v1/hospitals/{hospital}/patients/{patient}/discharges/{visit}"
+	service.Route("GET /v1/hospitals/{hospital}/patients/{patient}", func(r *http.Request, grant once.Grant) (any, error) {
+		return service.Patient(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"))
+	})
 	service.Route("GET"+link, func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Linkage(r.Context(), grant, linkIn(r))
 	})

@@ -129,6 +129,9 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 		dispense.Location = cabinet(record)
 		dispense.AuthorizingPrescription = []r4.Reference{{Reference: new("MedicationRequest/" + id)}}
 	}
+	if once.IsFact(record.OrderID) { // Nobody asked for a removal.
+		dispense.AuthorizingPrescription = nil
+	}
 	if first := once.SendersID(record.OrderID); first != record.OrderID && record.Extra == 0 { // Its sender knows the dose only by that.
 		dispense.Identifier = append(dispense.Identifier, r4.Identifier{System: dispense.Identifier[0].System, Value: new(valueUnder(record.Namespace, first))})
 		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, r4.Reference{Reference: new("MedicationRequest/" + resourceID(first))})

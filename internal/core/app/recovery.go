@@ -9,6 +9,7 @@ type Recovery struct {
 	ReplyFields map[string][]string
 	// Rebuilds says that the rules can rebuild a forgotten task.
 	Rebuilds bool
+	Unlogged string
 	// Owes and Ends may be nil.
 	Owes func(call string, replies map[string]json.RawMessage) bool
 	Ends func(call string, reply json.RawMessage) bool

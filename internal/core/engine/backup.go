@@ -16,6 +16,9 @@ func (e *Engine) FenceAsRestored() {
 	e.Begin(&wire.Entry{Stretch: e.state.Lineage.Chain | 1})
 	e.HashEntry([]byte(AfterBackup))
 	e.raiseFence(&wire.Testimony{Witness: AfterBackup, Point: &wire.Point{Cell: e.cell}})
+	if len(e.state.Fence.Testimonies) == 1 { // It was not fenced already.
+		e.state.Fence.RememberedMs = e.state.NowMs
+	}
 	e.state.Horizon = nil // Each start from this backup must get a mark of its own.
 	e.state.BackedUpMs = e.state.NowMs
 }

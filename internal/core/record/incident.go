@@ -31,6 +31,8 @@ type Incident struct {
 	Logged json.RawMessage `json:"logged,omitempty"`
 	// Fault is what the rules did wrong, in an incident of that kind.
 	Fault string `json:"fault,omitempty"`
+	// Raised says that the rules raised it, under a kind of their own. No call went wrong.
+	Raised bool `json:"raised,omitempty"`
 	// Taken says that the proof came in time, and the task went by the true reply.
 	Taken bool `json:"taken"`
 	// Resolved is the person whose resolution was contradicted.
@@ -55,7 +57,7 @@ func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) 
 	tenant, id, system := callid.Parse(kept.Call)
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
-		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,
+		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Raised: kept.Raised, Taken: kept.Taken,
 		Sent: asJSON(kept.SentRequest), Logged: asJSON(kept.LoggedRequest),
 		Resolved: SignatureOf(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: SignatureOf(kept.Closed),
 	}, tenant, id, kept.Request)

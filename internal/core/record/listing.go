@@ -41,6 +41,8 @@ type Listing struct {
 	WindowUS int64 `json:"window_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
+	// RememberedUS, unless zero, is a time up to which it has forgotten nothing.
+	RememberedUS int64 `json:"remembered_us,omitempty"`
 	// FencedAdmission is the last admission number that it had.
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
@@ -127,7 +129,7 @@ func (l *Listing) begin(e *engine.Engine, label string, after uint64, parked str
 	takenMS, _ := e.Horizon()
 	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, e.Fence().GetPosition()
 	l.FencedAdmission, l.WindowUS = e.Fence().GetAdmission(), e.Settings().GetWindowMs()*1000
-	l.fenced = e.Fence() != nil
+	l.fenced, l.RememberedUS = e.Fence() != nil, e.Fence().GetRememberedMs()*1000
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {

@@ -472,6 +472,8 @@ type Fence struct {
 	Admission uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The last slot that it had filled.
 	Slot uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Unless zero, a time up to which it has forgotten nothing.
+	RememberedMs int64 `protobuf:"varint,590,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`
 	// Only in the act, and unless zero: when the operator says that the forgotten history ended.
 	LostAtMs int64 `protobuf:"varint,120,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
 	// Only in the act: the logs that nothing but the operator showed to be whole.
@@ -571,6 +573,13 @@ func (x *Fence) GetAdmission() uint64 {
 func (x *Fence) GetSlot() uint64 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Fence) GetRememberedMs() int64 {
+	if x != nil {
+		return x.RememberedMs
 	}
 	return 0
 }
@@ -690,7 +699,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xa0\x03\n" +
+	"awaitsShim\"\xc6\x03\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -700,7 +709,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x0flogged_position\x18\x06 \x01(\x04R\x0eloggedPosition\x12\x18\n" +
 	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
 	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
-	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12\x1c\n" +
+	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12$\n" +
+	"\rremembered_ms\x18\xce\x04 \x01(\x03R\frememberedMs\x12\x1c\n" +
 	"\n" +
 	"lost_at_ms\x18x \x01(\x03R\blostAtMs\x12\x18\n" +
 	"\aon_word\x18\xdc\x01 \x03(\tR\x06onWord\x12&\n" +

@@ -253,6 +253,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.Admission != that.Admission {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	if this.Slot != that.Slot {
 		return false
 	}
@@ -613,6 +616,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Admission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
 		i--
@@ -961,6 +971,9 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
+	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
@@ -2126,6 +2139,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admission |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,7 @@ type request struct {
 
 	Prescription string `json:"prescription"`
 	By           string `json:"by"`
+	Kind         string `json:"kind"`
 }
 
 // reply has the fields of all four systems' replies.

@@ -46,9 +46,9 @@ func (h *hospital) recent(dose *order, at period) certainty { return h.within(h.
 
 func (h *hospital) within(window time.Duration, dose *order, at period) certainty {
 	switch {
-	case h.Corrections.Age(dose.admitted.fromUS, at.toUS) < window-h.Shorter:
+	case h.Corrections.Age(dose.countsFrom().fromUS, at.toUS) < window-h.Shorter:
 		return yes
-	case h.Corrections.Age(dose.admitted.toUS, at.fromUS) >= window+h.Longer:
+	case h.Corrections.Age(dose.countsFrom().toUS, at.fromUS) >= window+h.Longer:
 		return no
 	}
 	return maybe

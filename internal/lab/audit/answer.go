@@ -22,6 +22,10 @@ const (
 
 	opPrescription = "prescription"
 	opEvents       = "events"
+	opMovement     = "movement"
+	opLink         = "link"
+	opUnlink       = "unlink"
+	opDischarge    = "discharge"
 
 	pending   = "pending"
 	inDoubt   = "in_doubt"
@@ -59,6 +63,10 @@ type record struct {
 		Register  json.RawMessage `json:"register"`
 	} `json:"replies"`
 	Doses []listedDose `json:"doses"`
+	// These are a movement's.
+	Movement json.RawMessage `json:"movement"`
+	At       string          `json:"at"`
+	Effect   string          `json:"effect"`
 }
 
 type rejection struct {
@@ -75,7 +83,9 @@ type listedDose struct {
 
 func (r *record) final() bool { return r.acknowledged() || r.State == failed }
 
-func (r *record) acknowledged() bool { return r.State == dispensed || r.State == rejected }
+func (r *record) acknowledged() bool {
+	return r.State == dispensed || r.State == rejected || r.State == recorded
+}
 
 func (r *record) reply(s system) json.RawMessage {
 	return [systems]json.RawMessage{r.Replies.Formulary, r.Replies.Cabinet, r.Replies.Billing, r.Replies.Register}[s]
@@ -102,13 +112,17 @@ func parseAnswers(attempts []history.Attempt) []answer {
 			a.Attempt = new(*a.Attempt)
 			a.Op, a.Request.OrderID = opOrder, a.Request.OrderID+overrideSuffix
 		}
+		if a.Op == opMovement {
+			a.Attempt = new(*a.Attempt)
+			a.Op, a.Request.OrderID = opOrder, a.Request.OrderID+movementSuffix
+		}
 		a.record, a.flaw = parseBody(a.Attempt)
 	})
 	return answers
 }
 
 func parseBody(a *history.Attempt) (*record, error) {
-	if a.Op == opCancel || a.Op == opPrescription || a.Op == opEvents {
+	if a.Op == opCancel || a.Op == opPrescription || a.Op == opEvents || isOfPatient(a.Op) {
 		return nil, nil // The first has only its status, and the others have files of their own.
 	}
 	if a.Op != opOrder && a.Op != opGet && a.Op != opDoses {
@@ -137,8 +151,13 @@ func parseBody(a *history.Attempt) (*record, error) {
 	case a.Op == opDoses:
 		return r, nil
 	}
-	return r, checkShape(a, r)
+	if r.Movement != nil {
+		err = r.asOrder()
+	}
+	return r, errors.Join(err, checkShape(a, r))
 }
+
+func isOfPatient(op string) bool { return op == opLink || op == opUnlink || op == opDischarge }
 
 // decode lets the result point into text, which saves copying a day's orders.
 func decode(text []byte, into any) error {
@@ -151,7 +170,7 @@ func decode(text []byte, into any) error {
 
 var statusOfState = map[string]int{
 	pending: http.StatusAccepted, inDoubt: http.StatusAccepted,
-	dispensed: http.StatusOK, rejected: http.StatusOK, failed: http.StatusFailedDependency,
+	recorded: http.StatusOK, dispensed: http.StatusOK, rejected: http.StatusOK, failed: http.StatusFailedDependency,
 }
 
 var failureReasons = []string{"blocked", "cancelled", "deadline", "fenced",

@@ -8,7 +8,7 @@ import (
 // checkCancellations holds each answer to a cancellation against the cabinet's log, and each
 // cancelled order against the cancellations that were sent.
 func (h *hospital) checkCancellations(o *order) {
-	if o.state() == failed && o.record.Reason == "cancelled" && min(o.cancelledUS(), h.firstHoldUS(o)) > o.endedUS {
+	if o.state() == failed && o.record.Reason == "cancelled" && min(o.cancelledUS(), h.firstHoldUS(o), h.supersededUS(o)) > o.endedUS && !h.mayBeCutOff(o) {
 		h.found.add(NoGuess, "cancelled_by_nobody", fmt.Sprintf("it had ended as cancelled by %d, before any cancellation was sent", o.endedUS), o)
 	}
 	last := o // A cancellation answers for the order's overrides too.

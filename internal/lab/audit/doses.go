@@ -13,22 +13,23 @@ func (h *hospital) checkDoses(read *answer) {
 	wrong := func(what string, o *order) {
 		h.found.add(Serial, "wrong_doses", fmt.Sprintf("a read of %s/%s at position %d %s", h.name, patient, read.record.Position, what), o)
 	}
+	ids, precedesRead := h.kinDuring(patient, period{read.StartUS, read.EndUS}), h.placeRead(read)
+	isRead := func(o *order) certainty { return min(precedesRead(o), ids[o.fields.Patient]) }
 	listed := make(map[*order]bool, len(read.record.Doses))
 	for _, dose := range read.record.Doses {
 		o := h.byID[dose.OrderID]
 		switch {
-		case o == nil || !o.released() || o.fields.Patient != patient:
+		case o == nil || o.isDose() == no || ids[o.fields.Patient] == no:
 			wrong(fmt.Sprintf("lists %q, which released nothing for this patient", dose.OrderID), o)
 		case listed[o]:
 			wrong("lists a dose twice", o)
-		case !sameOrder(doseOf(dose.Request), doseOf(o.fields)), !o.admitted.holds(dose.AdmittedAt.UnixMicro()):
+		case !sameOrder(doseOf(dose.Request), doseOf(o.fields)), !o.countsFrom().holds(dose.AdmittedAt.UnixMicro()), !o.mayHaveLeft(dose.Quantity, isRead):
 			wrong(fmt.Sprintf("lists the dose as %+v", dose), o)
 		}
 		listed[o] = true
 	}
-	precedesRead := h.placeRead(read)
-	for _, o := range h.doses[patient] {
-		switch due := min(precedesRead(o), h.recent(o, h.during(read))); {
+	for _, o := range h.dosesOf(ids) {
+		switch due := min(isRead(o), h.recent(o, h.during(read)), o.remains(isRead)); {
 		case due == yes && !listed[o]:
 			wrong("lacks a dose", o)
 		case due == no && listed[o]:
@@ -37,9 +38,14 @@ func (h *hospital) checkDoses(read *answer) {
 	}
 }
 
-// doseOf keeps the fields that a doses read shows.
+func (dose *order) mayHaveLeft(quantity int, hasCome func(*order) certainty) bool {
+	least, most := dose.left(hasCome)
+	return max(1, least) <= quantity && quantity <= most
+}
+
+// doseOf keeps the fields that a doses read shows as they were sent.
 func doseOf(r history.Request) history.Request {
-	return history.Request{OrderID: r.OrderID, Drug: r.Drug, Quantity: r.Quantity, OrderedAt: r.OrderedAt}
+	return history.Request{OrderID: r.OrderID, Drug: r.Drug, OrderedAt: r.OrderedAt}
 }
 
 // placeRead returns a function that says whether an order precedes the read.

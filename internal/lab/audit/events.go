@@ -59,11 +59,11 @@ func (h *hospital) checkEvents() {
 }
 
 func (h *hospital) checkEvent(f *following, e toldEvent) {
-	if e.Kind != "released" && e.Kind != rejected && e.Kind != failed {
+	if e.Kind != "released" && e.Kind != rejected && e.Kind != failed && e.Kind != opMovement {
 		return
 	}
 	o := h.byID[cmp.Or(e.Override, e.OrderID)]
-	if o == nil || o.released() != (e.Kind == "released") || !o.released() && o.endedUS != never && o.state() != e.Kind {
+	if o == nil || o.isMovement() != (e.Kind == opMovement) || o.released() != (e.Kind == "released") || !o.released() && !o.isMovement() && o.endedUS != never && o.state() != e.Kind {
 		h.found.add(NoRollback, "untrue_event", fmt.Sprintf("an event says that %s was %s", e.OrderID, e.Kind), o)
 		return
 	}

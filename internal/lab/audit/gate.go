@@ -46,7 +46,7 @@ func (g gate) describe() string {
 var noGate = []gate{{}}
 
 // gatesOf returns one for each standing that the order may have met.
-func (h *hospital) gatesOf(o *order) (gates []gate) {
+func (h *hospital) gatesOf(o *order, ids kin) (gates []gate) {
 	if o.fields.Prescription == "" {
 		return noGate
 	}
@@ -58,7 +58,7 @@ func (h *hospital) gatesOf(o *order) (gates []gate) {
 		h.found.add(Serial, "misplaced_change", "its prescription's changes claim places around it that real time rules out", o)
 	}
 	for _, s := range standings {
-		gates = append(gates, p.gateOf(o, s))
+		gates = append(gates, p.gateOf(o, s, ids, h.discharged(p, period{o.sentUS, o.endedUS})))
 	}
 	return gates
 }
@@ -87,14 +87,14 @@ func (p *prescription) viewAt(o *order) *view {
 	return last
 }
 
-func (p *prescription) gateOf(o *order, s standing) gate {
+func (p *prescription) gateOf(o *order, s standing, ids kin, discharged certainty) gate {
 	terms := s.terms
-	if terms == nil || s.status != active || terms.Patient != o.fields.Patient || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
+	if terms == nil || s.status != active || ids[terms.Patient] == no || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
 		return gate{unprescribed: yes}
 	}
 	g := gate{early: time.Duration(terms.EarlyS) * time.Second}
 	startUS := parseTime(terms.Start).Add(time.Microsecond - 1).UnixMicro()
-	g.unprescribed = yes - o.admitted.liesIn(period{startUS, parseTime(terms.End).UnixMicro()})
+	g.unprescribed = max(yes-o.admitted.liesIn(period{startUS, parseTime(terms.End).UnixMicro()}), yes-ids[terms.Patient], discharged)
 
 	gapUS := int64(terms.EveryS-terms.EarlyS) * 1e6
 	var released [yes + 1]int
@@ -102,9 +102,10 @@ func (p *prescription) gateOf(o *order, s standing) gate {
 		if dose == o {
 			continue
 		}
-		released[precedes(dose, o)]++
-		if apart := (period{o.admitted.fromUS - dose.admitted.toUS, o.admitted.toUS - dose.admitted.fromUS}); gapUS > 0 {
-			g.tooSoon = max(g.tooSoon, min(precedes(dose, o), apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
+		counts, from := min(precedes(dose, o), dose.remains(before(o))), dose.countsFrom()
+		released[counts]++
+		if apart := (period{o.admitted.fromUS - from.toUS, o.admitted.toUS - from.fromUS}); gapUS > 0 {
+			g.tooSoon = max(g.tooSoon, min(counts, apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
 		}
 	}
 	if terms.MaxDoses > 0 {

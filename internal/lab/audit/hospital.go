@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"larchfield.example/unidose/internal/lab/history"
 )
@@ -20,13 +21,16 @@ type hospital struct {
 	orders []*order
 	byID   map[string]*order
 	reads  []*answer           // the doses reads that were answered
-	doses  map[string][]*order // by patient, the orders that released a dose
+	doses  map[string][]*order // by patient, the orders that released a dose, and the removals that may be one
 	serial []*order            // the orders with a position, in serial order
 	byCell map[string][]*order // the same, for each cell
 	moved  bool                // the records count its moves
 
-	prescriptions map[string]*prescription
-	pages         []*answer // of events
+	prescriptions  map[string]*prescription
+	links          map[string][]*link // by either end
+	discharges     []discharge
+	removalsNaming map[string][]*answer // by the order's id
+	pages          []*answer            // of events
 
 	found                findings
 	searched, unsearched int
@@ -40,6 +44,8 @@ type order struct {
 	placed       bool             // some attempt tried to place it
 	// first is the order that it overrides, and override its own. Either may be nil.
 	first, override *order
+	// movements are those that name its dose.
+	movements []*order
 
 	// fields is the order that was admitted, or may have been.
 	fields history.Request
@@ -102,6 +108,7 @@ func splitByHospital(evidence *Evidence, answers []answer, logs [systems][]*acti
 func (h *hospital) check() {
 	h.byID = make(map[string]*order, len(h.answers))
 	h.doses, h.prescriptions = map[string][]*order{}, map[string]*prescription{}
+	h.links, h.removalsNaming = map[string][]*link{}, map[string][]*answer{}
 	h.fileAnswers()
 	h.fileActions()
 	for _, o := range h.orders {
@@ -111,16 +118,28 @@ func (h *hospital) check() {
 		o.summarize()
 		h.dateAdmission(o)
 		h.checkRecords(o)
-		h.checkCalls(o)
-		if o.released() {
+	}
+	for _, o := range h.orders {
+		if o.isDose() != no {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}
-		if o.fields.Prescription != "" {
-			h.prescription(o.fields.Prescription).add(o)
+		if course := h.course(o); course != "" {
+			h.prescription(course).add(o)
+		}
+		if o.isMovement() {
+			h.fileMovement(o)
 		}
 	}
 	h.arrange()
 	for _, o := range h.orders {
+		if o.isMovement() {
+			h.checkMovementsCalls(o)
+			h.checkEffect(o)
+			continue
+		}
+		h.checkCalls(o)
+		h.checkDischarges(o)
+		h.checkSuperseded(o)
 		h.checkCancellations(o)
 		h.replay(o)
 		if o.first != nil {
@@ -151,6 +170,14 @@ func (h *hospital) fileAnswers() {
 		if a.Op == opPrescription {
 			h.filePrescription(a)
 			continue
+		}
+		if isOfPatient(a.Op) {
+			h.filePatient(a)
+			continue
+		}
+		if a.Request.Kind == taken && a.Request.Of != "" && !a.refused() {
+			named, _, _ := strings.Cut(a.Request.Of, overrideSuffix)
+			h.removalsNaming[named] = append(h.removalsNaming[named], a)
 		}
 		if a.Op == opEvents {
 			h.pages = append(h.pages, a)

@@ -42,6 +42,7 @@ type view struct {
 	StatusAsOf string `json:"status_as_of"`
 	Doses      int    `json:"doses"`
 	Unsettled  bool   `json:"unsettled"`
+	Discharged bool   `json:"discharged"`
 	// Revision is zero in the answers of a build that doesn't place its changes.
 	Revision int64 `json:"revision"`
 	Moves    int64 `json:"moves"`
@@ -67,7 +68,7 @@ func (h *hospital) prescription(id string) *prescription {
 }
 
 func (p *prescription) add(o *order) {
-	if p.orders = append(p.orders, o); o.released() {
+	if p.orders = append(p.orders, o); o.isDose() != no {
 		p.doses = append(p.doses, o)
 	}
 }
@@ -137,7 +138,7 @@ func (p *prescription) standings(during period, given *history.Change) (all []st
 func (v *view) shows(s standing) bool {
 	shown := v.Change
 	shown.Status, shown.Why = "", ""
-	return v.Status == s.status && (s.terms == nil && shown == history.Change{} || s.terms != nil && shown == s.terms.Change)
+	return (v.Status == s.status || v.Discharged && v.Status == stopped) && (s.terms == nil && shown == history.Change{} || s.terms != nil && shown == s.terms.Change)
 }
 
 // firstHoldUS is when the first hold or stop of the order's prescription was sent.
@@ -178,7 +179,10 @@ func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what
 		return n
 	}
 	wasSent := func(o *order) bool { return o.sentUS <= v.EndUS }
-	least, most := count(p.doses, func(o *order) bool { return o.endedUS < v.StartUS }), count(p.doses, wasSent)
+	mayHaveCome, hadEnded := func(o *order) certainty { return certainly(wasSent(o)) }, func(o *order) certainty { return certainly(o.endedUS < v.StartUS) }
+	least := count(p.doses, func(o *order) bool { return min(hadEnded(o), o.remains(mayHaveCome)) == yes })
+	most := count(p.doses, func(o *order) bool { return min(mayHaveCome(o), o.remains(hadEnded)) != no })
+	discharged := h.discharged(p, period{v.StartUS, v.EndUS})
 	resumedUS := p.firstSentUS(func(m *message) bool {
 		return v.Status == held && m.Status == active && m.asOf.After(parseTime(v.StatusAsOf))
 	})
@@ -189,11 +193,15 @@ func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what
 		}
 	case !slices.ContainsFunc(p.standings(period{v.StartUS, v.EndUS}, v.answer.Change), v.shows):
 		return Serial, "wrong_prescription", fmt.Sprintf("and no order of its changes gives %+v", v.Change)
+	case discharged == certainly(!v.Discharged):
+		return Serial, "wrong_discharge", fmt.Sprintf("and discharged is %t", v.Discharged)
 	case v.Doses < least || v.Doses > most:
 		return Serial, "wrong_count", fmt.Sprintf("with %d doses, where %d to %d had been released", v.Doses, least, most)
 	case v.allowsADose() && (v.Status == active || count(p.orders, wasSent) == 0):
 		return NoGuess, "unsettled_for_nothing", "though it is active or has had no order"
-	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, func(o *order) bool { return resumedUS == never || h.placedByUS(o) < resumedUS }):
+	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, func(o *order) bool {
+		return !o.isMovement() && o.remains(mayHaveCome) == yes && (resumedUS == never || h.placedByUS(o) < resumedUS)
+	}):
 		return NoGuess, "released_after_stop", fmt.Sprintf("as %s with %d doses, and another left afterwards", v.Status, v.Doses)
 	}
 	return promise, "", ""

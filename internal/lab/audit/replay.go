@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -20,17 +21,36 @@ type past struct {
 	orders      []*order // whose doses count, or may
 	// These say which checks the order passes over.
 	waivesInteraction, waivesLimit certainty
+	// mayReadAgain says that its links may have changed while it waited.
+	mayReadAgain bool
 	gate
 }
 
-func (h *hospital) pastOf(o *order, drug *reply, g gate) past {
+// dosesOf lists those of all the ids, in an order that never varies.
+func (h *hospital) dosesOf(ids kin) (doses []*order) {
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		if len(ids) == 1 {
+			return h.doses[id]
+		}
+		doses = append(doses, h.doses[id]...)
+	}
+	return doses
+}
+
+// linesBefore says which returns an order finds. Each is on the chart of the id that it names.
+func linesBefore(o *order, ids kin) func(*order) certainty {
+	return func(m *order) certainty { return min(precedes(m, o), ids[m.fields.Patient]) }
+}
+
+func (h *hospital) pastOf(o *order, drug *reply, g gate, ids kin) past {
 	p := past{gate: g, least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
-	for _, dose := range h.doses[o.fields.Patient] {
+	for _, dose := range h.dosesOf(ids) {
 		same, clashes := sameDrug(dose.fields.Drug, o.fields.Drug), drug.interactsWith(dose.fields.Drug)
 		if dose == o || !same && !clashes {
 			continue
 		}
-		counts := min(precedes(dose, o), h.recent(dose, o.admitted))
+		counts := min(precedes(dose, o), h.recent(dose, o.admitted), ids[dose.fields.Patient], dose.remains(linesBefore(o, ids)))
+		least, most := dose.left(linesBefore(o, ids))
 		if counts == no {
 			continue
 		}
@@ -39,10 +59,10 @@ func (h *hospital) pastOf(o *order, drug *reply, g gate) past {
 			p.interacts = max(p.interacts, min(counts, yes-h.accepts(o, dose.fields.Drug)))
 		}
 		if counts = min(counts, h.within(h.Window-g.early, dose, o.admitted)); same && counts != no {
-			p.most += dose.fields.Quantity
+			p.most += most
 		}
 		if same && counts == yes {
-			p.least += dose.fields.Quantity
+			p.least += least
 		}
 	}
 	return p
@@ -56,15 +76,16 @@ func (h *hospital) replay(o *order) {
 	if drug == nil || o.sentUS == never {
 		return // checkCalls has reported anything that it did
 	}
-	var pasts []past
-	for _, g := range h.gatesOf(o) {
-		pasts = append(pasts, h.pastOf(o, drug, g))
+	pasts := h.pastsOf(o, drug, false)
+	atRelease := pasts
+	if len(h.links[o.fields.Patient]) > 0 {
+		atRelease = h.pastsOf(o, drug, true)
 	}
 	wrong := func(rule, did string) {
 		p := pasts[0]
 		h.found.add(Serial, rule, did+", but in serial order "+p.describe(drug), append([]*order{o}, p.orders...)...)
 	}
-	if a := o.actions[cabinet]; a != nil && !slices.ContainsFunc(pasts, func(p past) bool { return p.passes(drug, a.request.DailyTotal) }) {
+	if a := o.actions[cabinet]; a != nil && !slices.ContainsFunc(atRelease, func(p past) bool { return p.passes(drug, a.request.DailyTotal) }) {
 		wrong("unsafe_call", fmt.Sprintf("called the cabinet with daily_total %d", a.request.DailyTotal))
 	}
 	for _, a := range o.answers {
@@ -73,6 +94,16 @@ func (h *hospital) replay(o *order) {
 			return
 		}
 	}
+}
+
+func (h *hospital) pastsOf(o *order, drug *reply, atRelease bool) (pasts []past) {
+	ids := h.kinOfOrder(o, atRelease)
+	for _, g := range h.gatesOf(o, ids) {
+		p := h.pastOf(o, drug, g, ids)
+		p.mayReadAgain = !atRelease && slices.Contains(slices.Collect(maps.Values(ids)), maybe)
+		pasts = append(pasts, p)
+	}
+	return pasts
 }
 
 // passes reports whether steps 1 to 3 can pass with this daily_total.
@@ -100,7 +131,7 @@ func (p past) bearsOut(drug *reply, r *record) bool {
 
 // allows reports whether the serial machine can produce this record.
 func (p past) allows(o *order, drug *reply, r *record) bool {
-	if a := o.actions[cabinet]; a != nil && r.DailyTotal != 0 && r.DailyTotal != a.request.DailyTotal {
+	if a := o.actions[cabinet]; a != nil && r.DailyTotal != 0 && r.DailyTotal != a.request.DailyTotal && (!p.mayReadAgain || r.reply(cabinet) != nil) {
 		return false
 	}
 	switch {

@@ -17,7 +17,8 @@ func (h *hospital) searchReads(deadline time.Time) {
 		byPatient[read.Request.Patient] = append(byPatient[read.Request.Patient], read)
 	}
 	for _, patient := range slices.Sorted(maps.Keys(byPatient)) {
-		if h.refutes(dosesModel, h.dosesOperations(h.doses[patient], byPatient[patient]), deadline) {
+		lasting := slices.DeleteFunc(slices.Clone(h.doses[patient]), func(o *order) bool { return o.isDose() != yes || len(o.movements) > 0 })
+		if h.refutes(dosesModel, h.dosesOperations(lasting, byPatient[patient]), deadline) {
 			h.found.add(Serial, "not_linearizable", "no order of events explains the reads of "+h.name+"/"+patient, h.doses[patient]...)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // Attempt is one line of a history: one HTTP exchange.
 type Attempt struct {
-	Op      string  `json:"op"` // "order", "cancel", "override", "get", "doses", "prescription" or "events"
+	Op      string  `json:"op"` // "order", "cancel", "override", "get", "doses", "prescription", "events", "movement", "link", "unlink" or "discharge"
 	Request Request `json:"request"`
 	// Change is the body of a PUT of a prescription or of its status. A read of one has none.
 	Change  *Change `json:"change,omitempty"`
@@ -36,6 +36,13 @@ type Request struct {
 
 	Prescription string `json:"prescription,omitempty"`
 	By           string `json:"by,omitempty"`
+	// Kind, Witness and Of are a movement's. Of is its order_id, OrderID its own id, and OrderedAt its at.
+	Kind    string `json:"kind,omitempty"`
+	Witness string `json:"witness,omitempty"`
+	Of      string `json:"of,omitempty"`
+	// SameAs is a link's, and Visit a discharge's. OrderedAt is then its as_of or its at.
+	SameAs string `json:"same_as,omitempty"`
+	Visit  string `json:"visit,omitempty"`
 	// After is the cursor of a read of events.
 	After string `json:"after,omitempty"`
 }

@@ -21,7 +21,7 @@ import (
 const maxAtMS = 365 * 24 * 3600 * 1000
 
 // Event is one line of a trace: an order, a read if ReadPatient or ReadOrder
-// is set, or a Change of its Prescription.
+// is set, a Change of its Prescription, or a Notice.
 type Event struct {
 	AtMS     float64 `json:"at_ms"`
 	Hospital string  `json:"hospital"`
@@ -39,11 +39,15 @@ type Event struct {
 	By           string          `json:"by,omitempty"`
 	Change       *history.Change `json:"change,omitempty"`
 
+	Notice *Notice `json:"notice,omitempty"`
+
 	ReadPatient string `json:"read_patient,omitempty"`
 	ReadOrder   string `json:"read_order,omitempty"`
 }
 
-func (e Event) isOrder() bool { return e.ReadPatient == "" && e.ReadOrder == "" && e.Change == nil }
+func (e Event) isOrder() bool {
+	return e.ReadPatient == "" && e.ReadOrder == "" && e.Change == nil && e.Notice == nil
+}
 
 func byTime(a, b Event) int { return cmp.Compare(a.AtMS, b.AtMS) }
 

@@ -54,6 +54,8 @@ type Traffic struct {
 	// Bursts puts a quarter of each second's events in its first 50 ms. A tenth of the orders are then resent, and a tenth read.
 	Bursts      bool
 	Prescribing Prescribing
+	// Notices is the share of the orders that a movement, a link or a discharge follows.
+	Notices float64
 }
 
 // FreshTraffic is a minute of Larchfield's peak, with a random seed and prefix.
@@ -72,6 +74,8 @@ func (t Traffic) Validate() error {
 	switch {
 	case !within(t.Rate, 1e7) || !within(t.HotRate, 1e7) || t.Rate+t.HotRate == 0:
 		return errors.New("the rates must be from 0 to 10,000,000, and not both 0")
+	case !within(t.Notices, 1):
+		return errors.New("the share with notices must be from 0 to 1")
 	case !within(t.Prescribing.Share, 1) || !within(t.Prescribing.Rate, 1e7) || !within(float64(t.Prescribing.Count), 1e9):
 		return errors.New("the share under prescriptions must be from 0 to 1, their rate at most 10,000,000, and their count at most 1,000,000,000")
 	case t.Duration <= 0:
@@ -160,6 +164,7 @@ type generator struct {
 
 	prescribingRandom *rand.Rand
 	lastPrescription  uint64
+	noticeRandom      *rand.Rand
 }
 
 func newGenerator(t Traffic) *generator {
@@ -170,6 +175,7 @@ func newGenerator(t Traffic) *generator {
 		cabinets: numbered("c%02d", 1, cabinetsPerHospital), drugs: numbered("d%04d", 0, drugs),
 		patients: numbered("-p%04d", 0, patientsPerCabinet),
 	}
+	g.noticeRandom = rand.New(rand.NewPCG(t.Seed, 4))
 	g.prescribingRandom = rand.New(rand.NewPCG(t.Seed, 3))
 	g.lastPrescription = g.prescribingRandom.Uint64N(uint64(max(1, t.prescriptionCount())))
 	ranks := t.kept()
@@ -240,7 +246,7 @@ func (g *generator) round() []Event {
 		g.orders++
 		order.OrderID = g.IDPrefix + "-" + string(strconv.AppendInt(make([]byte, 0, 20), int64(g.orders), 10))
 		order.Quantity = g.quantity()
-		orders = append(orders, g.perhapsPrescribed(order))
+		orders = append(orders, g.perhapsNoticed(g.perhapsPrescribed(order)))
 		g.followUp(orders[len(orders)-1])
 	}
 	return orders

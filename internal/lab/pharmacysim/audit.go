@@ -23,6 +23,9 @@ func runAudit(run workload.Evidence) (map[string]int, error) {
 		Repeatable: slices.Contains(run.Repeatable, "formulary"),
 	}
 	for _, attempt := range run.Attempts {
+		if _, isOfPatient := attempt.Request.Own.(patientChange); isOfPatient && attempt.Op == workload.ReadDocket {
+			continue
+		}
 		line, err := lineOf(attempt)
 		if err != nil {
 			return nil, err
@@ -45,10 +48,16 @@ func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
 	case workload.Submit:
 		if first, isOverride := engine.FirstOf(attempt.Request.ID); isOverride {
 			line.Op, line.Request = "override", history.Request{Hospital: o.Hospital, OrderID: first}
+		} else if o.Kind != "" {
+			line.Op = "movement"
 		}
 	case workload.Get, workload.Cancel:
 		line.Op, line.Request = string(attempt.Op), history.Request{Hospital: o.Hospital, OrderID: attempt.Request.ID}
 	case workload.Revise, workload.ReadDocket:
+		if c, isOfPatient := attempt.Request.Own.(patientChange); isOfPatient {
+			line.Op, line.Request = c.op, c.of
+			break
+		}
 		c := attempt.Request.Own.(change)
 		if line.Op, line.Request = "prescription", c.of; attempt.Op == workload.Revise {
 			line.Change = &c.Change

@@ -88,7 +88,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
 		return false
 	}
-	if !s.claim(program.Plan(), t.final.AdmittedAt) {
+	if !s.claim(program.Plan(), t.final.AdmittedAt, t.final.Subject.GetLinked()) {
 		return false
 	}
 	certain, err := s.setTerms(t, program.Plan())
@@ -98,7 +98,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if err != nil || !certain {
 		return false
 	}
-	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, s.firstOf(t), stamped}
+	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, s.firstOf(t), stamped, t.final.Subject}
 	serial, err := s.machine.run(submission, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
 	if err == nil {
 		err = s.compare(t, serial, request)
@@ -137,7 +137,7 @@ func (s *serialRun) firstOf(t *task) []byte {
 }
 
 // claim notes a task's claims. It reports false if nobody can know what the task read.
-func (s *serialRun) claim(plan *engine.Plan, at time.Time) (certain bool) {
+func (s *serialRun) claim(plan *engine.Plan, at time.Time, linked []string) (certain bool) {
 	atTheEdge := func(earlier time.Time) bool {
 		// The serial run makes no corrections, so it ends an entry that one has sheltered.
 		age := s.Corrections.Age(earlier.UnixMicro(), at.UnixMicro())
@@ -146,10 +146,14 @@ func (s *serialRun) claim(plan *engine.Plan, at time.Time) (certain bool) {
 	}
 	for _, claim := range plan.Claims {
 		claim.Tag = ""
-		if claim.History && slices.ContainsFunc(s.claimed[claim], atTheEdge) {
-			return false
+		for _, key := range append(slices.Clip(linked), claim.Key) {
+			if claim.History && slices.ContainsFunc(s.claimed[engine.Claim{State: claim.State, Key: key, History: true}], atTheEdge) {
+				return false
+			}
 		}
-		s.claimed[claim] = append(s.claimed[claim], at)
+		if s.claimed[claim] = append(s.claimed[claim], at); plan.Fact { // Its entries may count from its date.
+			s.claimed[claim] = append(s.claimed[claim], time.Unix(0, plan.DatedNS))
+		}
 	}
 	return true
 }

@@ -41,7 +41,7 @@ func (c *checker) termsFor(t *task, claim engine.Claim) (terms []byte, known boo
 // setTerms reports false if nobody can know what the task read.
 func (s *serialRun) setTerms(t *task, plan *engine.Plan) (certain bool, err error) {
 	for _, claim := range plan.Claims {
-		if !docket.IsTable(claim.State) {
+		if !docket.IsTable(claim.State) || !slices.Contains(s.App.Dockets, claim.State[len(docket.Mark):]) { // No client revises any other.
 			continue
 		}
 		terms, known := s.termsFor(t, claim)

@@ -40,6 +40,7 @@ type Submission struct {
 	// first is the encoded wire.Task that it overrides, if that is known.
 	first   []byte
 	stamped bool
+	subject *wire.Subject
 }
 
 type disk struct {
@@ -79,7 +80,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 
 // run takes a task to its end. perform is given each call, and returns its reply.
 func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful, s.Waives, s.first}, s.At)
+	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful, s.Waives, s.first, s.subject}, s.At)
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +152,7 @@ type admitted struct {
 	stamped, forgetful bool
 	waives             []string
 	first              []byte
+	subject            *wire.Subject
 }
 
 // Start implements engine.Rules.
@@ -176,6 +178,14 @@ func (p admittedProgram) Date(nowMS int64) []byte {
 	return p.Program.Date(nowMS)
 }
 
+// Receive implements engine.Program.
+func (p admittedProgram) Receive(named []byte, mayRepeat bool) []byte {
+	if p.rules.stamped {
+		return nil
+	}
+	return p.Program.Receive(named, mayRepeat)
+}
+
 // Run implements engine.Program.
 func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
 	for i := range p.rules.Calls() {
@@ -183,6 +193,7 @@ func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
 			p.Take(task.Slot(), i, reply)
 		}
 	}
+	task.GoBy(p.rules.subject)
 	task.Overriding = &wire.Overriding{Waived: p.rules.waives, First: p.rules.first}
 	return p.Program.Run(task)
 }

@@ -39,6 +39,8 @@ type Record struct {
 	Notes members `json:"-"`
 	// Request is the one that was admitted. If it is nil, the attempts must show it.
 	Request []byte `json:"-"`
+	// Subject is the standing that it went by. Whether that was the right one is left to the application's own audit.
+	Subject *wire.Subject `json:"-"`
 }
 
 // members are those of a JSON object.
@@ -74,7 +76,7 @@ func DecodeRecord(application *app.Definition, encoded []byte) (*Record, error) 
 	}
 	r := &Record{
 		Tenant: task.Tenant, ID: task.Id, Cell: task.Cell, Admission: task.Admission, Position: task.Position, Moves: task.Moves, Version: &task.Version,
-		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: record.Pending, Fault: task.Fault, Replies: members{}, Request: task.Request,
+		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: record.Pending, Fault: task.Fault, Replies: members{}, Request: task.Request, Subject: task.Subject,
 	}
 	r.Override.Waives = task.Overriding.GetWaived()
 	if task.EndedMs != 0 {

@@ -270,6 +270,9 @@ func (w *world) stored(tenant string, claim engine.Claim) ([]byte, error) {
 	if !ready {
 		return nil, errors.New("a task still holds it")
 	}
+	if claim.History {
+		reading.Entries.Linked = nil // Each key is judged by itself.
+	}
 	return e.Value(reading), e.Err()
 }
 

@@ -139,6 +139,9 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 	for _, c := range w.cells {
 		e := c.furthest()
 		for _, incident := range e.Incidents() {
+			if incident.Raised && callid.IsOfFact(incident.Call) {
+				continue
+			}
 			if !guesses[incident.Call].wrong && !slices.Contains(w.retried, incident.Call) {
 				w.fail("cell %s has the incident %s, though nobody was wrong", c.name, incident.Id)
 			}
@@ -153,8 +156,28 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 			w.fail("the wrong guess at %s has %d incidents", call, raised[call])
 		}
 	}
+	w.demandRaised()
 	if len(guesses) > 0 {
 		w.demandEntries(guesses, raised)
+	}
+}
+
+// demandRaised wants, in its tenant's cell, just the incidents that each task's rules have raised.
+func (w *world) demandRaised() {
+	for _, j := range w.jobs {
+		if !j.isFact() || j.record == nil || j.record.EndedMs == 0 || w.setup.restore {
+			continue
+		}
+		var kinds []string
+		for _, incident := range w.homeOf(j.Tenant).furthest().IncidentsOf(j.Tenant, j.ID) {
+			if incident.Raised {
+				kinds = append(kinds, incident.Kind)
+				w.reached["rules raised "+incident.Kind]++
+			}
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(kinds)), slices.Sorted(slices.Values(j.record.Raised))) {
+			w.fail("%s/%s has raised %v, and its cell has %v", j.Tenant, j.ID, j.record.Raised, kinds)
+		}
 	}
 }
 

@@ -30,7 +30,7 @@ func (j *job) overrideRequest() *replica.Request {
 // others to cancel it. A few try though it was not rejected for a reason that allows that.
 func (w *world) considerOverriding(first *job) {
 	id := first.ID + engine.OverrideSuffix
-	if !w.setup.overriding || slices.ContainsFunc(w.jobs, func(j *job) bool { return j.Tenant == first.Tenant && j.ID == id }) {
+	if !w.setup.overriding || first.isFact() || slices.ContainsFunc(w.jobs, func(j *job) bool { return j.Tenant == first.Tenant && j.ID == id }) {
 		return
 	}
 	if !slices.Contains(w.load.App.Overridable, first.record.Reason) && (w.healed || !w.chance(0.1)) {

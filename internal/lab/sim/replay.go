@@ -212,7 +212,7 @@ func (w *world) resendAll() {
 func (w *world) checkRemembered(jobs []*job) {
 	for _, j := range jobs {
 		was := j.record
-		if w.err != nil || was == nil || !was.succeeded() || w.canFail(was.Task) || w.clock().Sub(j.sentAt) > w.setup.window/2 {
+		if w.err != nil || was == nil || j.isFact() || !was.succeeded() || w.canFail(was.Task) || w.clock().Sub(j.sentAt) > w.setup.window/2 {
 			continue
 		}
 		e := w.soleOwner(j.Tenant).furthest()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -100,10 +101,14 @@ func (w *world) showDocket(r *reviser, reading *wire.DocketReading, line *worklo
 	}
 }
 
-// mayBeStopped leaves it to the audit to say whether a revision could cancel the job.
+// mayBeStopped leaves it to the audit to say whether a revision or a fact could cancel the job.
 func (w *world) mayBeStopped(j *job) bool {
-	return slices.ContainsFunc(w.revisers, func(r *reviser) bool {
-		return r.job.Tenant == j.Tenant && j.program.Plan().Find(r.claim(), false) >= 0
+	supersedes := func(fact *job) bool {
+		plan := fact.program.Plan()
+		return plan.Supersedes && fact.Tenant == j.Tenant && engine.SendersID(plan.Names) == engine.SendersID(j.ID)
+	}
+	return slices.ContainsFunc(w.jobs, supersedes) || slices.ContainsFunc(w.revisers, func(r *reviser) bool {
+		return r.job.Tenant == j.Tenant && (j.program.Plan().Find(r.claim(), false) >= 0 || r.command.State == subjects.Table)
 	})
 }
 

@@ -35,3 +35,10 @@ func TestFreshSeedsWithPrescriptions(t *testing.T) {
 	reached := sweepFresh(t, "prescribing", max(seedsPerCore, *seeds/8), func(seed uint64) Result { return Run(load, seed, nil) })
 	t.Logf("they reached:\n%v", reached)
 }
+
+func TestFreshSeedsOfAWard(t *testing.T) {
+	t.Parallel()
+	load := auditedTwice(pharmacysim.Ward)
+	reached := sweepFresh(t, "ward", max(seedsPerCore, *seeds/8), func(seed uint64) Result { return Run(load, seed, nil) })
+	t.Logf("they reached:\n%v", reached)
+}

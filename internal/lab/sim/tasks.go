@@ -124,14 +124,14 @@ func (w *world) attemptID(task *wire.Task, call int) string {
 	return engine.AttemptID(task, w.calls()[call].Name, task.Calls[call].Voids+1)
 }
 
-// canFail reports whether only harmless calls of the task have gone out.
+// canFail reports whether only harmless calls of the task have gone out, and it is no fact.
 func (w *world) canFail(task *wire.Task) bool {
 	for i, spec := range w.calls() {
 		if !spec.Harmless && made(task.Calls[i]) {
 			return false
 		}
 	}
-	return true
+	return !callid.IsFact(task.Id)
 }
 
 func made(call *wire.Call) bool {

@@ -41,7 +41,7 @@ func (w *world) newJob(request workload.Request) *job {
 		panic(fmt.Sprintf("the application refuses the request %s that its workload drew: %v", request.ID, err))
 	}
 	j := &job{Request: request, program: program, cell: w.firstHome(request.Tenant)}
-	w.jobs = append(w.jobs, j)
+	w.jobs, w.drawn = append(w.jobs, j), append(w.drawn, request)
 	if w.trace != nil {
 		shown, _ := w.load.App.Show(nil, request.Stored)
 		w.logf("a client means to submit %s/%s {%s}", j.Tenant, j.ID, bytes.TrimSuffix(shown, []byte(",")))
@@ -52,12 +52,15 @@ func (w *world) newJob(request workload.Request) *job {
 // occasion is for the next job of the traffic.
 func (w *world) occasion() workload.Occasion {
 	s := &w.setup
-	at := workload.Occasion{Random: w.random, Now: w.clock(), ID: w.nextID(), Window: s.window, Ahead: s.ahead, Crowding: s.traffic.Crowding}
+	at := workload.Occasion{Random: w.random, Now: w.clock(), ID: w.nextID(), Window: s.window, Ahead: s.ahead, Crowding: s.traffic.Crowding, Earlier: w.drawn}
 	for i := range s.traffic.tenants {
 		at.Tenants = append(at.Tenants, w.tenant(i))
 	}
 	return at
 }
+
+// isFact says that the job can neither fail nor be cancelled, and that no replay brings it back.
+func (j *job) isFact() bool { return j.program.Plan().Fact }
 
 func (w *world) drawJob() *job { return w.newJob(w.load.Draw(w.occasion())) }
 
@@ -77,7 +80,7 @@ func (w *world) playTraffic() {
 func (w *world) playJob() {
 	occasion := w.occasion()
 	j := w.newJob(w.load.Draw(occasion))
-	if w.setup.cancelling && w.chance(0.4) {
+	if w.setup.cancelling && !j.isFact() && w.chance(0.4) {
 		w.placeAndCancel(j, j)
 	} else {
 		w.place(j)

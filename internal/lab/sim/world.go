@@ -46,6 +46,7 @@ type world struct {
 	directory, proposed *wire.Instances
 
 	jobs       []*job
+	drawn      []workload.Request
 	revisers   []*reviser
 	cancellers []*canceller
 	followers  []*follower

@@ -65,12 +65,14 @@ type Workload struct {
 type Occasion struct {
 	Random *rand.Rand
 	Now    time.Time
-	// The request must have this ID, and one of these tenants.
+	// The request must have this ID, or its FactID, and one of these tenants.
 	ID      string
 	Tenants []string
 	// A request is admitted if it is dated within Window before the cell's time and Ahead after it.
 	Window, Ahead time.Duration
 	Crowding
+	// Earlier has the requests that have been drawn so far. It must not be changed.
+	Earlier []Request
 }
 
 // Crowding says how much the requests of one run should collide.

@@ -54,6 +54,7 @@ type survey struct {
 
 // A cellSurvey has what one cell's attempts show of whether the log is whole.
 type cellSurvey struct {
+	rememberedUS int64
 	// nowUS is the latest time that the cell has told. The next three are as in its first page.
 	nowUS, takenUS, expiredUS, windowUS int64
 	// fencedAt is the last position that it remembers, if it is fenced, and fencedAdmission the last admission.
@@ -186,7 +187,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{}, pending: map[uint64]onceclient.Unfinished{},
+			rememberedUS: page.RememberedUS, witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{}, pending: map[uint64]onceclient.Unfinished{},
 			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell

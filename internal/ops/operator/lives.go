@@ -284,7 +284,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 		index, _ := engine.FindCall(s.App.Rules, callid.Name(line.Call))
 		return s.App.At(callid.Version(line.Call)).Rules.Rebuild(index, line.Request, 0) != nil
 	}
-	if s.unfinished[task] || slices.ContainsFunc(lines, rebuilds) {
+	if s.unfinished[task] || callid.IsOfFact(lines[0].Call) || slices.ContainsFunc(lines, rebuilds) { // Only a fact that the cell has gets here.
 		return sound
 	}
 	if sound && s.App.Recovery.Rebuilds && !s.onWord[task] {

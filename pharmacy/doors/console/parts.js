@@ -1,8 +1,10 @@
 // What the console says about orders. The library's app.js explains each part.
 import { never } from './findings.js';
+import { ledgerPage } from './ledger.js';
+import { patientPage } from './patient.js';
 import { prescriptionLink, prescriptionPage } from './prescription.js';
 import { ask, taskPath } from './session.js';
-import { moment, plural } from './words.js';
+import { capital, moment, plural } from './words.js';
 
 const reply = (fields) => ({ amount }, doubt) => JSON.stringify({ ref: `manual:${doubt.call}`, ...fields(Number(amount)) });
 
@@ -108,6 +110,16 @@ async function outlook(order, reasons) {
   return { words: reasons.map((reason) => findings[reason]).join(' '), upTo: { dose_limit: now.daily_total, interaction: now.interacting.length }, sure: true };
 }
 
+// What each incident that a movement raises means.
+const raised = {
+  unknown_dose: 'It names no dose that is known to have left, so no dose was changed and nothing was credited.',
+  other_dose: 'The dose that it names is of another patient or drug, so no dose was changed and nothing was credited.',
+  more_than_left: 'It is of more than is left of its dose, so no dose was changed and nothing was credited.',
+  unwitnessed_waste: 'A controlled drug was wasted with no witness. The dose still counts as the patient\'s.',
+  unknown_price: 'The dose came off, but its price is not known, so nothing was credited. Check the patient\'s bill.',
+  calls_not_made: 'It may have been recorded before a restore, or long ago, so billing and the register were not told. Check that each has it once.',
+};
+
 export default {
   facts: (o) => ({ Patient: o.patient, Drug: o.drug, Quantity: o.quantity, Cabinet: o.cabinet, Hospital: o.hospital }),
   unsuccessful: ({ state }) => `No dose was released for this order${state === 'failed' ? ', and none will be' : ''}.`,
@@ -115,10 +127,16 @@ export default {
   outlook,
   notes: (order) => ({
     ...(order.prescription && { Prescription: prescriptionLink(order.hospital, order.prescription) }),
-    ...(order.by && { 'Taken by': order.by }),
+    ...(order.movement && { Movement: `${capital(order.movement.kind)} at ${moment(order.ordered_at)}${order.movement.order_id ? `, of ${order.movement.order_id}` : ''}` }),
+    ...(order.by && { [order.movement ? 'By' : 'Taken by']: order.by }),
+    ...(order.movement?.witness && { Witness: order.movement.witness }),
     ...(order.replies.cabinet?.released && order.daily_total && { 'Daily total': order.daily_total }),
   }),
-  pages: { prescription: { label: 'Prescriptions', show: prescriptionPage } },
+  pages: {
+    prescription: { label: 'Prescriptions', show: prescriptionPage },
+    patient: { label: 'Patients', show: patientPage },
+    ledger: { label: 'Ledger', show: ledgerPage },
+  },
   partlyDone: (order) => (order.replies.cabinet?.released ? 'The dose was released.' : ''),
   overriding: 'An override passes over that check alone. Unless another stops it, the dose is released, and counts like any other. This cannot be undone.',
   overrideAction: 'Override, and release the dose',
@@ -132,7 +150,7 @@ export default {
   unanswered: () => 'The formulary did not answer',
   needsNobody: 'This needs nobody: it is answered late or its order fails, having released nothing.',
   doubtFacts: (doubt) => ({ Ordered: moment(doubt.ordered_at) }),
-  soFar: (doubt) => (doubt.system === 'cabinet' ? '' : 'The dose was released. '),
+  soFar: (doubt) => (doubt.system === 'cabinet' || doubt.movement ? '' : 'The dose was released. '),
   afterFailure: 'If the dose is still needed, it must be ordered again.',
   question: (doubt) => systems[doubt.system].question,
   findings: (doubt) => systems[doubt.system].findings,
@@ -141,6 +159,7 @@ export default {
   afterClosing: 'any extra dose goes on counting',
   nowKnown,
   consequence(incident) {
+    if (incident.raised) return raised[incident.kind];
     if (incident.extra_dose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
     return neverLeft(incident) ? 'The record shows a dose that never left the cabinet. The patient may be without it.' : '';
   },

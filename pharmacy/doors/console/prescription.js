@@ -1,62 +1,50 @@
 // Finding a prescription, and holding, resuming or stopping it.
-import { absence } from './absence.js';
 import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { hospitalOf, idInput, lack, latest, pathAt, unanswered } from './hospital.js';
 import { ask, poll } from './session.js';
 import { askWhy } from './why.js';
 import { capital, moment, plural } from './words.js';
 
 /**
- * @typedef {{hospital: string, prescription: string, status: Status, status_as_of?: string, why?: string, held_since_restore?: string, unsettled?: boolean,
+ * @typedef {{hospital: string, prescription: string, status: Status, status_as_of?: string, why?: string, held_since_restore?: string, unsettled?: boolean, discharged?: boolean,
  *   doses: number, patient?: string, drug: string, quantity: number, start: string, end: string, as_of: string, every_s?: number, early_s?: number, max_doses?: number}} Prescription
  * @typedef {'active' | 'held' | 'stopped'} Status
- * @typedef {{at_ms: number, user: {name: string, tenants: string[], may_cancel: boolean}}} Reading
- * @typedef {{readings: Reading[]}} Cell
+ * @typedef {import('./hospital.js').Cell} Cell
  */
 
 /** @type {(hospital: string, id: string) => string} */
 const hashOf = (hospital, id) => `#prescription?${new URLSearchParams({ hospital, id })}`;
 
-/** @type {(hospital: string, id: string) => string} */
-const pathOf = (hospital, id) => `/v1/hospitals/${encodeURIComponent(hospital)}/prescriptions/${encodeURIComponent(id)}`;
-
 /** @type {(hospital: string, id: string) => HTMLElement} */
 export const prescriptionLink = (hospital, id) => h('a', { id: 'prescription', href: hashOf(hospital, id) }, id);
 
-/** @type {(cell: Cell) => Reading} */
-const latest = ({ readings }) => readings[readings.length - 1];
-
-/** @param {{signal: AbortSignal, cell: Cell, query: URLSearchParams}} page */
+/** @param {import('./hospital.js').Page} page */
 export function prescriptionPage({ signal, cell, query }) {
-  const own = latest(cell).user.tenants.filter((tenant) => tenant !== '*');
-  const [hospital, id] = [query.get('hospital') ?? own[0] ?? '', query.get('id')];
+  const [hospital, id] = [hospitalOf(cell, query), query.get('id')];
   if (!id) return h('div', null, h('div', { class: 'title' }, heading('Prescriptions')), form(hospital));
 
   const [state, buttons, body] = [h('span', { id: 'state', role: 'status' }), h('div', { class: 'actions' }), h('div')];
   /** @type {Prescription} */
   let shown;
   poll(signal, async () => {
-    const answer = await ask(pathOf(hospital, id));
+    const answer = await ask(pathAt(hospital, 'prescriptions', id));
     if (signal.aborted) return;
     const found = answer.status === 200;
     if (found) shown = answer.body;
     redraw(state, found && standing(shown, latest(cell).at_ms));
     redraw(buttons, found && latest(cell).user.may_cancel && offers(shown).map((status) =>
       h('button', { id: `set-${status}`, onclick: () => confirm(shown, status, cell) }, `${acts[status].verb}…`)));
-    redraw(body, found ? details(shown) : lack(answer));
+    redraw(body, found ? details(shown) : lack('a prescription', answer));
   });
   return h('div', null, h('div', { class: 'title start' }, heading(`Prescription ${id}`), state, buttons), body);
 }
 
-/** @param {{status: number}} answer */
-const lack = (answer) => (answer.status === 403 ? h('p', { class: 'note warn' }, 'Seeing a prescription takes a token with the reading role at that hospital.') : absence(answer));
-
 /** @param {string} hospital */
 function form(hospital) {
   const find = (/** @type {Record<string, string>} */ typed) => { location.hash = hashOf(typed.hospital.trim(), typed.id.trim()); };
-  const name = { required: true, pattern: '.*[^\\s.].*', autocomplete: 'off', autocapitalize: 'none' };
   return h('form', { class: 'card search', role: 'search', onsubmit: onSubmit(find) },
-    field('Hospital', h('input', { ...name, name: 'hospital', value: hospital })),
-    field('Prescription id', h('input', { ...name, name: 'id' })),
+    field('Hospital', idInput('hospital', hospital)),
+    field('Prescription id', idInput('id')),
     h('button', { class: 'primary' }, 'Find'));
 }
 
@@ -95,7 +83,8 @@ function details(p) {
     p.unsettled && h('p', { class: 'note warn' }, h('b', null, mayYetLeave), ' ', h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt')),
     p.held_since_restore && h('p', { class: 'note warn' }, h('b', null, `It is held since a restore on ${moment(p.held_since_restore)}, `),
       'which may have lost a stop or a change. Check the patient\'s chart before you resume it.'),
-    p.why && p.status !== 'active' && !p.held_since_restore && h('p', { class: 'note' }, h('b', null, `${capital(p.status)}: `), h('q', null, p.why)),
+    p.discharged && h('p', { class: 'note' }, h('b', null, 'Its patient was discharged after it had started.')),
+    p.why && p.status !== 'active' && !p.discharged && !p.held_since_restore && h('p', { class: 'note' }, h('b', null, `${capital(p.status)}: `), h('q', null, p.why)),
     h('div', { class: 'card' }, facts({ ...termsOf(p), ...released, ...(p.patient && { Start: moment(p.start), End: moment(p.end), Written: moment(p.as_of) }) })),
     p.patient && h('p', null, h('a', { id: 'orders', href: `#order?${new URLSearchParams({ tenant: p.hospital, subject: p.patient })}` }, 'The patient\'s orders')),
   ];
@@ -124,8 +113,8 @@ function confirm(p, status, cell) {
     label: `Why is it ${done}?`, hint: `This is kept under the name ${user.name}.`, action: `${verb} the prescription`,
     async send(/** @type {string} */ why) {
       const asOf = new Date(Math.max(status === 'active' ? openedMS : latest(cell).at_ms, ...seen));
-      const { status: http, body } = await ask(`${pathOf(p.hospital, p.prescription)}/status`, { method: 'PUT', body: JSON.stringify({ status, as_of: asOf, why }), waitS: 2 });
-      if (http === 0 || http === 429 || http >= 500) return { words: `The cell did not answer, so it may or may not have been ${done}. Trying again is safe.` };
+      const { status: http, body } = await ask(pathAt(p.hospital, 'prescriptions', p.prescription, 'status'), { method: 'PUT', body: JSON.stringify({ status, as_of: asOf, why }), waitS: 2 });
+      if (unanswered(http)) return { words: `The cell did not answer, so it may or may not have been ${done}. Trying again is safe.` };
       if (http >= 300) return { words: h('b', null, `${capital(body.detail)}.`), final: http !== 400 };
       if (body.status !== status) return { words: [h('b', null, `It was not ${done}. `), `Another message has overruled yours, and it is ${body.status}.`], final: true };
       return { words: [h('b', null, `It is ${done}. `), body.unsettled ? mayYetLeave : told], tone: body.unsettled ? 'warn' : 'good', final: true };

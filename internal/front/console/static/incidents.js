@@ -17,7 +17,7 @@ export function incidentsPage({ signal, cell }) {
   poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user.name, placesOf)));
   return h('div', null,
     heading('Incidents'),
-    h('p', { class: 'lead' }, 'Each of these is proof that a record is wrong, or that a system broke its word. Records never change, ',
+    h('p', { class: 'lead' }, 'Each of these is proof that a record is wrong or that a system broke its word, or is a case that the rules have raised. Records never change, ',
       'so put right what needs it by hand, and then close the incident.'),
     list);
 }

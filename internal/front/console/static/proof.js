@@ -6,7 +6,7 @@ import { moment, sentence } from './words.js';
 
 /**
  * @typedef {{by: string, why: string, at: string}} Signature
- * @typedef {{kind: string, system: string, believed?: unknown, truth?: unknown, fault?: string, taken: boolean,
+ * @typedef {{kind: string, system: string, believed?: unknown, truth?: unknown, fault?: string, raised?: boolean, taken: boolean,
  *   resolved?: Signature, closed?: Signature, shim?: string, reporter?: string, [member: string]: unknown}} Incident
  */
 
@@ -23,6 +23,7 @@ const titles = {
 /** @param {Incident} incident */
 export function title(incident) {
   const { fault, system, kind } = incident;
+  if (incident.raised) return [sentence(kind)];
   const words = fault ? 'The rules went wrong after a call was made' : `${sentence(system)} ${titles[kind] ?? kind}`;
   return [`${words} `, Boolean(incident[names.amended]) && badge('bad', app.amended)];
 }
@@ -35,6 +36,7 @@ export function consequence(incident) {
   const own = app.consequence(incident);
   if (own) return own;
   if (incident.fault) return `${sentence(incident.fault)}. Nothing more goes out for this ${names.task} until a person has seen to it.`;
+  if (incident.raised) return `The rules want a person to look at this ${names.task}.`;
   if (incident.taken) return `The ${names.task} went by the true reply, and the call was not made again.`;
   return `The system's own books differ from the ${names.task}'s record.`;
 }
@@ -43,9 +45,9 @@ export function consequence(incident) {
  * What was believed, what turned out to be true, and who has dealt with it.
  * @param {Incident} incident
  */
-export function story({ fault, resolved, believed, truth, shim, reporter, closed }) {
+export function story({ fault, raised, resolved, believed, truth, shim, reporter, closed }) {
   return [
-    !fault && h('p', { class: 'behind' },
+    !fault && !raised && h('p', { class: 'behind' },
       resolved ? `${resolved.by} recorded ` : 'The cell had ', account(believed), resolved && `, because "${resolved.why}"`,
       `. ${shim ? `The system said, through ${shim}, ` : `The log that ${reporter} read shows `}`, account(truth), '.'),
     closed && h('p', { class: 'behind' }, h('b', null, `Closed by ${closed.by}`), ` on ${moment(closed.at)}: "${closed.why}"`),

@@ -46,7 +46,7 @@ const signed = (act, { by, at, why }) => [h('b', null, `${act} by ${by} on ${mom
 
 function verdict(review, unchallenged) {
   const { record: task, override } = review;
-  if (task.state === names.done || task.cancellation) return null;
+  if (task.state === names.done || task.state === 'recorded' || task.cancellation) return null;
   const undone = unchallenged && !override?.challenged && cameToNothing((override ?? review).record);
   return h('p', { class: `note ${task.state === 'in_doubt' ? 'warn' : ''}` },
     h('b', null, task.state === 'rejected' && 'Rejected. ', reason(review)), ' ', sequel(review),

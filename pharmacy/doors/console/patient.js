@@ -1,0 +1,92 @@
+// A patient's ids, discharges and recent doses, and linking or unlinking those ids.
+import { field, h, heading, onSubmit, redraw, table } from './dom.js';
+import { hospitalOf, idInput, lack, latest, pathAt, unanswered } from './hospital.js';
+import { taskLink } from './outcome.js';
+import { ask, poll } from './session.js';
+import { askWhy } from './why.js';
+import { capital, moment } from './words.js';
+
+/**
+ * @typedef {{same_as: string, as_of: string, why: string, by: string}} Link
+ * @typedef {{hospital: string, patient: string, ids: string[], links: Link[], discharges: {visit: string, at: string, by: string}[], unsettled?: boolean}} Patient
+ * @typedef {{order_id: string, drug: string, quantity: number, admitted_at: string}} Dose
+ * @typedef {import('./hospital.js').Cell} Cell
+ */
+
+/** @type {(hospital: string, id: string) => string} */
+const hashOf = (hospital, id) => `#patient?${new URLSearchParams({ hospital, id })}`;
+
+/** @type {(hospital: string, id: string, place: string) => HTMLElement} */
+const patientLink = (hospital, id, place) => h('a', { id: `${place}/${id}`, href: hashOf(hospital, id) }, id);
+
+/** @param {import('./hospital.js').Page} page */
+export function patientPage({ signal, cell, query }) {
+  const [hospital, id] = [hospitalOf(cell, query), query.get('id')];
+  if (!id) return h('div', null, h('div', { class: 'title' }, heading('Patients')), form(hospital));
+
+  const [ids, doses] = [h('div'), h('div')];
+  poll(signal, async () => {
+    const path = pathAt(hospital, 'patients', id);
+    const [patient, chart] = await Promise.all([ask(path), ask(`${path}/doses`, { waitS: 2 })]);
+    if (signal.aborted) return;
+    redraw(ids, patient.status === 200 ? details(patient.body, cell) : lack('a patient', patient));
+    redraw(doses, patient.status === 200 && [h('h2', null, 'Doses of the last 24 hours'), recent(hospital, chart)]);
+  });
+  const link = (/** @type {Record<string, string>} */ typed) => confirm(hospital, id, typed.other.trim(), 'PUT', cell);
+  return h('div', null, h('div', { class: 'title' }, heading(`Patient ${id}`)), ids,
+    latest(cell).user.may_cancel && h('form', { class: 'card search', onsubmit: onSubmit(link) }, field('Another id of this patient', idInput('other')), h('button', null, 'Link…')),
+    doses);
+}
+
+/** @param {string} hospital */
+function form(hospital) {
+  const find = (/** @type {Record<string, string>} */ typed) => { location.hash = hashOf(typed.hospital.trim(), typed.id.trim()); };
+  return h('form', { class: 'card search', role: 'search', onsubmit: onSubmit(find) },
+    field('Hospital', idInput('hospital', hospital)), field('Patient id', idInput('id')), h('button', { class: 'primary' }, 'Find'));
+}
+
+const mayYetLeave = 'A dose that was checked before this may yet leave.';
+
+/** @type {(p: Patient, cell: Cell) => unknown[]} */
+function details({ hospital, patient, ids, links, discharges, unsettled }, cell) {
+  const others = ids.filter((id) => id !== patient);
+  const unlink = (/** @type {string} */ other) => h('button', { id: `unlink-${other}`, onclick: () => confirm(hospital, patient, other, 'DELETE', cell) }, 'Unlink…');
+  return [
+    unsettled && h('p', { class: 'note warn' }, mayYetLeave),
+    h('p', { class: 'lead' }, others.length === 0 ? 'This patient has no other id.' : ['The same patient as ', others.flatMap((id, i) => [i > 0 && ', ', patientLink(hospital, id, 'id')]), '.']),
+    links.length > 0 && table(links.map((link) => ({
+      'Linked with': link.same_as, 'As of': moment(link.as_of), By: link.by, Undo: latest(cell).user.may_resolve && unlink(link.same_as), Why: link.why,
+    }))),
+    discharges.length > 0 && [h('h2', null, 'Discharges'), table(discharges.map(({ visit, at, by }) => ({ Visit: visit, At: moment(at), 'Sent by': by })))],
+  ];
+}
+
+/** @type {(hospital: string, chart: {status: number, body: {doses: Dose[]}}) => HTMLElement} */
+function recent(hospital, { status, body }) {
+  if (status !== 200) return h('p', { class: 'note warn' }, 'They cannot be read just now, as while a cabinet call is in doubt.');
+  if (body.doses.length === 0) return h('p', { class: 'card empty' }, 'None counts.');
+  return table(body.doses.map((dose, i) => ({ Order: taskLink(hospital, dose.order_id, `dose/${i}`), Drug: dose.drug, 'Left of it': dose.quantity, From: moment(dose.admitted_at) })));
+}
+
+const acts = {
+  PUT: { verb: 'Link', done: 'linked', linked: true, effect: 'They then share their limits, prescriptions and discharges. A discharge stays with both even if you unlink them.' },
+  DELETE: { verb: 'Unlink', done: 'unlinked', linked: false, effect: 'Each keeps its own doses, which no longer count toward the other\'s limits.' },
+};
+
+/** @type {(hospital: string, patient: string, other: string, method: 'PUT' | 'DELETE', cell: Cell) => void} */
+function confirm(hospital, patient, other, method, cell) {
+  const { verb, done, linked, effect } = acts[method];
+  askWhy({
+    question: `${verb} ${patient} and ${other}?`,
+    about: h('p', { class: 'lead' }, effect),
+    label: `Why are they ${done}?`, hint: `This is kept under the name ${latest(cell).user.name}.`, action: `${verb} the ids`,
+    async send(/** @type {string} */ why) {
+      const said = JSON.stringify({ why, ...(linked && { as_of: new Date(latest(cell).at_ms) }) });
+      const { status, body } = await ask(pathAt(hospital, 'patients', patient, 'same-as', other), { method, body: said, waitS: 2 });
+      if (unanswered(status)) return { words: `The cell did not answer, so they may or may not have been ${done}. Trying again is safe.` };
+      if (status >= 300) return { words: h('b', null, `${capital(body.detail)}.`), final: status !== 400 };
+      if (body.linked !== linked) return { words: h('b', null, linked ? 'They were unlinked just now, and stay so. Try again.' : 'Other links still join them.'), final: !linked };
+      return { words: [h('b', null, `They are ${done}. `), body.unsettled && mayYetLeave], tone: body.unsettled ? 'warn' : 'good', final: true };
+    },
+  });
+}
