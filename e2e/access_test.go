@@ -68,6 +68,15 @@ var rules = map[string]rule{
 	"GET " + orderRoute + "/incidents": {thatHospital, access.Reading, true},
 	"POST /v1/incidents/closures":      {thatHospital, access.Resolving, false},
 
+	"GET " + patientRoute:                  {thatHospital, access.Reading, true},
+	"PUT " + linkRoute:                     {thatHospital, cancelling, true},
+	"DELETE " + linkRoute:                  {thatHospital, access.Resolving, true},
+	"GET " + linkRoute:                     {thatHospital, access.Reading, true},
+	"PUT " + dischargeRoute:                {thatHospital, cancelling, true},
+	"GET " + dischargeRoute:                {thatHospital, access.Reading, true},
+	"PUT " + movementRoute:                 {thatHospital, access.Submitting, true},
+	"GET " + movementRoute:                 {thatHospital, access.Reading, true},
+	"GET " + ledgerRoute:                   {thatHospital, access.Reading, true},
 	"PUT " + prescriptionRoute:             {thatHospital, access.Submitting, true},
 	"PUT " + prescriptionRoute + "/status": {thatHospital, cancelling, true},
 	"GET " + prescriptionRoute:             {thatHospital, access.Reading, true},
@@ -196,12 +205,19 @@ func issueEveryKindOfToken(t *testing.T, d *config.Deployment) []holder {
 // requestAbout fills in a route so that it concerns the order.
 func requestAbout(route string, order history.Request) (method, path string, body []byte) {
 	method, path, _ = strings.Cut(route, " ")
-	path = strings.NewReplacer("{hospital}", order.Hospital, "{order_id}", order.OrderID, "{id}", order.OrderID, "{patient}", order.Patient, "{prescription}", "rx-"+order.Patient).Replace(path)
+	path = strings.NewReplacer("{hospital}", order.Hospital, "{order_id}", order.OrderID, "{id}", order.OrderID, "{patient}", order.Patient, "{prescription}", "rx-"+order.Patient,
+		"{same_as}", order.Patient+"-too", "{visit}", "v1", "{movement}", order.OrderID).Replace(path)
 	switch route {
 	case "PUT " + orderRoute:
 		body = bodyOf(order)
 	case cancelRoute, overrideRoute:
 		body = []byte(`{"why":"a test"}`)
+	case "PUT " + linkRoute:
+		body = []byte(`{"as_of":"` + now() + `","why":"a test"}`)
+	case "PUT " + dischargeRoute:
+		body = []byte(`{"at":"2020-01-01T00:00:00Z"}`)
+	case "PUT " + movementRoute:
+		body = movementOf("taken", order, "")
 	case "PUT " + prescriptionRoute:
 		body = fmt.Appendf(nil, `{"patient":%q,"drug":%q,"quantity":2,"start":%q,"end":%[3]q,"as_of":%[3]q}`, order.Patient, order.Drug, order.OrderedAt)
 	case "PUT " + prescriptionRoute + "/status":

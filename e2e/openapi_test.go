@@ -113,6 +113,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.ask(outlookRoute, newOrder("excess", "p3", "d0003", 99), "", 200)
 	d.check(overrideRoute, 200, c.caller.override("a1", newOrder("excess", "p3", "d0003", 99)))
 	d.ask("PUT "+prescriptionRoute, order, "", 200)
+	d.askOfPatientsAndMovements()
 	d.ask("POST /v1/stream", order, "", 200)
 	d.ask("POST /v1/stream", order, "{}", 200)
 	d.ask("POST /v1/stream", order, "", 415, "Content-Type", "text/plain")

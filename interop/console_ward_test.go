@@ -178,6 +178,20 @@ func TestAPharmacistHoldsResumesAndStopsAPrescriptionInChromium(t *testing.T) {
 	}
 }
 
+func TestAPharmacistLinksPatientsAndReadsTheLedgerInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, _ := startWard(t, 2*patience)
+	must(t, s.place(t, wardOrder("o-first", "p-ada", "d0003", 2)))
+	for id, witness := range map[string]string{"seen": "M. Reyes", "unseen": ""} {
+		_, err := s.client.Report(patient(t), "h017", id, client.Movement{
+			Kind: client.Wasted, Patient: "p-ada", Cabinet: wardOrder("", "", "", 0).Cabinet, Drug: "d0003", Quantity: 1, At: time.Now(), By: "N. Okafor", Witness: witness, OrderID: "o-first",
+		})
+		must(t, err)
+	}
+	must(t, s.client.Discharge(patient(t), "h017", "p-new", "v-17", time.Now().Add(-time.Hour)))
+	s.browse(t, scene{"ward.cjs", "patients", nil}, asha)
+}
+
 func TestAPharmacistFollowsAnOutageToAnotherReplicaInChromium(t *testing.T) {
 	t.Parallel()
 	s, asha, _ := startWard(t, 10*time.Second)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +93,43 @@ func (d deed) inFHIR(_ string, at time.Time) (message, answer string) {
 	return string(text), answer
 }
 
+type notice struct{ message, answer string }
+
+// noticesOf has an admission, a removal, a merge and a discharge. Only HL7 can tell of a return or of waste.
+func noticesOf(door, token string, at time.Time) []notice {
+	if door == "hl7" {
+		message := func(kind, segments string) notice {
+			return notice{fmt.Sprintf("MSH|^~\\&|adt|%s|unidose||%s|%s|%s|1|P|2.5.1\r%s\r", fhirHospital, hl7Time(at), token, kind, segments), "AA"}
+		}
+		event := "EVN||" + hl7Time(at) + "\rPID|1||hl7\r"
+		moved := func(id, code, order, drug, witness string) notice {
+			return message("OMS^O05^OMS_O05", fmt.Sprintf("PID|1||hl7\rPV1|1|I|c1\rORC|NW|%s|hl7-%s||||||%s\rRQD|1|%s|||1\rZPM|%s|SYS|c1|2|5|%[4]s||||1|n17|%[6]s", order, id, hl7Time(at), drug, code, witness))
+		}
+		return []notice{
+			message("ADT^A01^ADT_A01", event+"PV1|1|I|c1"), moved("vend", "V", "", "d0013", ""),
+			moved("back", "R", "hl7-due", "d0004", ""), moved("spilt", "W", "hl7-needed", "d0003", "n18"),
+			message("ADT^A40^ADT_A39", event+"MRG|hl7-newborn"), message("ADT^A03^ADT_A03", event+"PV1|1|I|c1||||||||||||||||v1"),
+		}
+	}
+	resource := func(answer string, members object) notice {
+		text, _ := json.Marshal(members)
+		return notice{string(text), answer}
+	}
+	subject, when := object{"reference": "Patient/fhir"}, at.Format(time.RFC3339)
+	stay := func(status string) notice {
+		return resource("200", object{"resourceType": "Encounter", "id": "v1", "status": status, "class": object{"code": "IMP"}, "subject": subject, "period": object{"end": when}})
+	}
+	return []notice{
+		stay("in-progress"),
+		resource("201", object{
+			"resourceType": "MedicationDispense", "identifier": []object{{"value": "fhir-vend"}}, "status": "completed", "subject": subject, "whenHandedOver": when,
+			"medicationCodeableConcept": object{"coding": []object{{"code": "d0013"}}}, "quantity": object{"value": 1}, "location": object{"reference": "Location/c1"},
+		}),
+		resource("200", object{"resourceType": "Patient", "id": "fhir-newborn", "link": []object{{"type": "replaced-by", "other": subject}}}),
+		stay("finished"),
+	}
+}
+
 func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 	s := startCell(t, slackTiming, func(d *config.Deployment) {
 		d.Sections.(*settings.Tables).Vocabularies = []intake.Tables{{
@@ -103,7 +141,7 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 	args := []string{"--class-path", tools + "/jars/*", "testdata/PlaceAndCancel.java", s.caFile, s.token, fhirBase(leader), leader.Ports[settings.MLLP]}
 	doors := map[string]func(deed, string, time.Time) (string, string){"hl7": deed.inHL7, "fhir": deed.inFHIR}
 	var want []string
-	for _, word := range doors {
+	for door, word := range doors {
 		for round := range 2 { // The second is a queue that is replayed, and changes nothing.
 			for i, deed := range wardsDay {
 				message, answer := word(deed, s.token, morning.Add(time.Duration(i)*time.Minute))
@@ -111,6 +149,12 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 					answer = "200"
 				}
 				args, want = append(args, message), append(want, answer)
+			}
+			for _, news := range noticesOf(door, s.token, morning.Add(30*time.Minute)) {
+				if round > 0 && news.answer == "201" {
+					news.answer = "200"
+				}
+				args, want = append(args, news.message), append(want, news.answer)
 			}
 		}
 	}
@@ -135,13 +179,22 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 				}
 			}
 		}
-		for id, want := range map[string]string{"course": "active 2 21600 7200 1", "prn": "stopped 2 14400 0 1"} {
+		for id, want := range map[string]string{"course": "stopped 2 21600 7200 1", "prn": "stopped 2 14400 0 " + map[string]string{"hl7": "0", "fhir": "1"}[door]} {
 			p, err := s.client.Prescription(patient(t), fhirHospital, door+"-"+id)
 			if got := fmt.Sprint(p.Status, " ", p.Quantity, p.EveryS, p.EarlyS, p.Doses); got != want {
 				t.Errorf("%s-%s is %s (%v), want %s", door, id, got, err, want)
 			}
 		}
-		for _, path := range []string{"MedicationRequest/%s-course", "MedicationRequest/%s-prn", "MedicationRequest/%s-due", "MedicationDispense/%s-due"} {
+		doses, err := s.client.Doses(patient(t), fhirHospital, door+"-newborn")
+		var left []string
+		for _, dose := range doses.Doses {
+			left = append(left, fmt.Sprint(strings.TrimPrefix(dose.OrderID, door+"-"), ":", dose.Quantity))
+		}
+		want := map[string]string{"hl7": "[due:1 only:1 vend~m:1]", "fhir": "[due:2 needed:1 only:1 vend~m:1]"}[door]
+		if slices.Sort(left); fmt.Sprint(left) != want || told[door+"-vend~m"] != "movement" {
+			t.Errorf("%s's doses are %v (%v), want %s, and the EHR was told %v", door, left, err, want, told)
+		}
+		for _, path := range []string{"MedicationDispense/escaped.%s-vend.tm", "MedicationRequest/%s-course", "MedicationRequest/%s-prn", "MedicationRequest/%s-due", "MedicationDispense/%s-due"} {
 			shown[fmt.Sprint(len(shown))] = s.curl("GET", fhirBase(leader)+"/"+fmt.Sprintf(path, door), nil).Body
 		}
 	}

@@ -215,6 +215,14 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	}
 	query.SoFar = true // An incident charts its dose at once, and an order that waits has none to add.
 	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
+	ids := []string{patient}
+	if slices.ContainsFunc(found, func(r *once.Record[order]) bool { return r != nil && r.Request.patient != patient }) {
+		subject, err := s.ReadSubject(ctx, grant, query)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, subject.Linked...)
+	}
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {
 		if once.IsFact(entry.ID) {
@@ -223,7 +231,7 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 			}
 			continue
 		}
-		if !shown[entry.ID] && showsDose(found[i], patient, entry) {
+		if !shown[entry.ID] && showsDose(found[i], ids, entry) {
 			shown[entry.ID] = true
 			continue
 		}
@@ -235,10 +243,10 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	return records, err
 }
 
-// showsDose compares the orders too, since after a restore another may have taken the id. A linked id's is known by its time.
-func showsDose(r *once.Record[order], patient string, entry once.Entry[dose]) bool {
+// showsDose compares the orders too, since after a restore another may have taken the id.
+func showsDose(r *once.Record[order], ids []string, entry once.Entry[dose]) bool {
 	return r != nil && saysReleased(r.Reply(cabinet)) &&
-		(r.Request.patient == patient || r.AdmittedAt.Equal(entry.AdmittedAt)) && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
+		slices.Contains(ids, r.Request.patient) && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
 }
 
 func (s Service) chartOf(grant once.Grant, hospital, patient string, wait time.Duration) (once.Query, error) {

@@ -223,6 +223,36 @@ play({
     await see(page, 'takes a token with the reading role');
   },
 
+  async patients(page, asha) {
+    await signIn(page, asha);
+    await go(page, 'Patients');
+    await fill(page, 'Patient id', 'p-new');
+    await page.keyboard.press('Enter');
+    for (const text of ['no other id', 'v-17', 'None counts']) await see(page, text);
+    await fill(page, 'Another id', 'p-ada');
+    await page.keyboard.press('Enter');
+    await fill(page, 'Why are they', hostile);
+    await page.keyboard.press('Enter');
+    await told(page, 'They are linked');
+    await see(row(page, 'p-ada'), hostile);
+    await see(row(page, 'o-first'), 'd0003');
+    await look(page, 'linked');
+    await press(page, button(page, 'Unlink'));
+    await fill(page, 'Why are they', 'twins');
+    await page.keyboard.press('Enter');
+    await told(page, 'They are unlinked');
+    for (const text of ['no other id', 'None counts']) await see(page, text);
+
+    await go(page, 'Ledger');
+    await press(page, button(page, 'Show'));
+    await see(row(page, 'o-first'), 'Released 2');
+    await see(row(page, 'seen~m'), /Wasted 1 of o-first.*seen by M\. Reyes/s);
+    await look(page, 'ledger');
+    await open(page, 'unseen~m');
+    for (const text of ['Unwitnessed waste', 'The dose still counts', /Movement\s*Wasted at/]) await see(page, text);
+    await look(page, 'movement');
+  },
+
   async behind(page, token) {
     await signIn(page, token);
     await go(page, 'Calls in doubt 1');

@@ -309,6 +309,237 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/patients/{patient}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    get:
+      operationId: getPatient
+      summary: Read a patient's other ids and discharges
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: Any id has one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Patient"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/same-as/{same_as}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+      - {name: same_as, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: linkPatients
+      summary: Take two ids for one patient
+      description: |
+        Role: ordering or pharmacist. Links have no direction, and are transitive. One that a pharmacist has undone
+        since its as_of stays so, and linked is then false.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+      responses:
+        "200":
+          description: It is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "202":
+          description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "422":
+          description: as_of is over 5 minutes ahead, or it would join over 32 ids. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    delete:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: unlinkPatients
+      summary: Undo the link between just these two ids
+      description: |
+        Role: pharmacist. Each id keeps its own doses, and both keep their discharges.
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+      responses:
+        "200":
+          description: It is undone. Other links may still join the two.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "202":
+          description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "404":
+          description: They are not linked.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: They are linked only by way of others.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getLinkage
+      summary: Read how two ids are linked
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: They are one patient.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "404":
+          description: They are not linked.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/discharges/{visit}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+      - {name: visit, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: dischargePatient
+      summary: End a visit
+      description: |
+        Role: ordering or pharmacist. It stops each prescription that starts before at, and cancels each waiting order
+        that is dated before it, whenever those come. Nothing takes it back.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Discharge"}}}
+      responses:
+        "200":
+          description: No dose leaves for those.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "202":
+          description: It is stored, but one of their cabinet calls is out or in doubt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "422":
+          description: at is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getDischarge
+      summary: Read a discharge
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: It is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "404":
+          description: There is no such discharge.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/movements/{movement}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: movement, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: reportMovement
+      summary: Record what a cabinet reports
+      description: |
+        Role: ordering. No rule rejects it, it never fails, and it never calls the cabinet. Sending it again is safe.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Movement"}}}
+      responses:
+        "200":
+          description: It is recorded.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "202":
+          description: It is stored, and waits for its calls or for the order that it names.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "422":
+          description: The id is taken by a different movement, or at is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getMovement
+      summary: Read a movement
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: Its record, in any state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "404":
+          description: There is no such movement, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/ledger:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+    get:
+      parameters:
+        - {name: from, in: query, description: "The earliest admission.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: "The first admission that is left out.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: cabinet, in: query, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: drug, in: query, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: controlled, in: query, schema: {type: boolean, enum: [true]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: "The next of the page before.", schema: {type: string}}
+      operationId: getLedger
+      summary: Page through each bin's releases and movements
+      description: |
+        Role: reading. Lines go bin by bin, and within a bin in the serial order. Each page reads all the records of its time.
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ledger"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/stream:
     post:
       operationId: streamOrders
@@ -1016,7 +1247,7 @@ components:
 
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
-    OrderID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}(~o)*$", description: "An override's ends in ~o. No order can be placed under such an id."}
+    OrderID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}(~m|(~o)*)$", description: "An override's ends in ~o, and a movement's in ~m. No order can be placed under such an id."}
     Why:
       type: object
       required: [why]
@@ -1089,11 +1320,138 @@ components:
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
+        discharged: {type: boolean, description: Its patient's discharge has stopped it.}
         doses: {type: integer, description: How many have been released under it.}
         unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
         revision: {type: integer, description: Counts its changes.}
         position: {type: integer, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer}
+    Link:
+      type: object
+      required: [as_of, why]
+      additionalProperties: false
+      properties:
+        as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string, minLength: 1, maxLength: 1000}
+    Linkage:
+      type: object
+      description: as_of, why and by are those of the link between just these two, or of its undoing.
+      required: [hospital, patient, same_as, linked, ids]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        same_as: {$ref: "#/components/schemas/ID"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string}
+        by: {type: string}
+        linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
+        ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    Discharge:
+      type: object
+      required: [at]
+      additionalProperties: false
+      properties:
+        at: {$ref: "#/components/schemas/Time"}
+    Discharged:
+      type: object
+      required: [hospital, patient, visit, at]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        visit: {$ref: "#/components/schemas/ID"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {type: string}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    Patient:
+      type: object
+      required: [hospital, patient, ids, links, discharges]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        links: {type: array, items: {$ref: "#/components/schemas/Linkage"}}
+        discharges: {type: array, items: {$ref: "#/components/schemas/Discharged"}}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    MovementKind: {type: string, enum: [taken, returned, wasted]}
+    Effect: {type: string, enum: [new_dose, same_dose, came_off, none], description: What a movement has done to the patient's doses.}
+    Movement:
+      type: object
+      required: [kind, patient, cabinet, drug, quantity, at, by]
+      additionalProperties: false
+      properties:
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+    MovementRecord:
+      type: object
+      required: [hospital, movement, kind, patient, cabinet, drug, quantity, at, by, state, cell, position, admitted_at, replies]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/ID"}
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        state: {type: string, enum: [pending, in_doubt, recorded]}
+        effect: {$ref: "#/components/schemas/Effect"}
+        cell: {type: string}
+        position: {type: integer}
+        moves: {type: integer}
+        admitted_at: {$ref: "#/components/schemas/Time"}
+        placed_by: {type: string}
+        incidents: {type: integer}
+        replies: {type: object, additionalProperties: {$ref: "#/components/schemas/Reply"}}
+    MovementParts:
+      type: object
+      description: Only what is of a movement has these. Its ordered_at is then when that happened.
+      required: [kind]
+      properties:
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+    Ledger:
+      type: object
+      required: [lines]
+      properties:
+        lines: {type: array, items: {$ref: "#/components/schemas/LedgerLine"}}
+        next: {type: string, description: The last page has none.}
+    LedgerLine:
+      type: object
+      required: [cabinet, drug, kind, order_id, patient, quantity, at, admitted_at, position, controlled]
+      properties:
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        kind: {type: string, enum: [released, taken, returned, wasted]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        of: {$ref: "#/components/schemas/OrderID"}
+        effect: {$ref: "#/components/schemas/Effect"}
+        patient: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        admitted_at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        moves: {type: integer}
+        position: {type: integer}
+        controlled: {type: boolean, description: "It is true also of a movement that the formulary has not been heard on."}
+        entry: {type: integer, description: "The register's."}
+        remaining: {type: integer, description: "The cabinet's word after a release."}
+        skip: {type: integer, description: "How much less that is than the lines since the bin's last release explain. After a refill it is negative."}
     OrderLine:
       type: object
       required: [hospital, order_id, body]
@@ -1126,6 +1484,8 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
+        effect: {$ref: "#/components/schemas/Effect"}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
@@ -1133,7 +1493,7 @@ components:
         admission: {type: integer, description: Its number among the orders that the cell has admitted.}
         position: {type: integer, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
         moves: {type: integer, format: int64, description: "Rises with each move of its hospital between cells, jumps after a restore, and is absent if 0. A hospital's serial order is by this, and then by position."}
-        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed, unexplained]}
+        state: {type: string, enum: [pending, in_doubt, recorded, dispensed, rejected, failed, unexplained]}
         reason:
           type: string
           description: |
@@ -1229,6 +1589,7 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
@@ -1255,7 +1616,9 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault,
+          unknown_dose, other_dose, more_than_left, unwitnessed_waste, unknown_price, calls_not_made]}
+        raised: {type: boolean, description: A movement raised it. No call went wrong.}
         call: {type: string}
         instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
         system: {$ref: "#/components/schemas/System"}
@@ -1267,6 +1630,7 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         at: {$ref: "#/components/schemas/Time"}
@@ -1362,10 +1726,10 @@ components:
       required: [id, kind, at, hospital, order_id]
       properties:
         id: {type: string, description: The same whenever the event is repeated.}
-        kind: {type: string, description: "released, rejected, failed or incident. Pass over any other."}
+        kind: {type: string, description: "released, rejected, failed, movement or incident. Pass over any other."}
         at: {$ref: "#/components/schemas/Time"}
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         override: {$ref: "#/components/schemas/OrderID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
@@ -1374,6 +1738,7 @@ components:
         ordered_at: {$ref: "#/components/schemas/Time"}
         namespace: {type: string}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}

@@ -46,7 +46,7 @@ func (r *reading) readMovement() {
 		m.At = r.latestMeaningOf(f).UTC().Format(time.RFC3339Nano)
 	}
 	r.readNumbersOf(m)
-	o.OrderID, o.notice.Movement = m.ID, m
+	o.notice.Movement = m
 }
 
 // readNumbersOf takes the ORC's other number for the cabinet's own. With none, all that the cabinet has said stands for it.
@@ -56,6 +56,7 @@ func (r *reading) readNumbersOf(m *pharmacy.Movement) {
 		named, own, parent = own, named, "ORC-8.2"
 	}
 	m.OrderID, m.ID = r.first(named).text(), r.first(own).text()
+	r.order.OrderID = m.ID
 	if m.Kind == pharmacy.Taken {
 		m.Prescription = cmp.Or(r.first(parent).text(), m.OrderID)
 	}

@@ -40,7 +40,7 @@ var (
 var (
 	errTooLong     = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
 	errNoToken     = passing("unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate"+earlierSending)
-	errType        = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09, or at a hospital that has a profile ADT or OMS with O05")
+	errType        = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
 	errVersion     = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
 	errTestMessage = final(wrongProcessing, "unsupported", "MSH-11 must be P: a test message never releases or stops a dose, so try it with `unidose check`")
 	errTestSite    = final(wrongProcessing, "unsupported", "MSH-11 and the site's processing_id must be P: a test feed never releases or stops a dose, so try it with `unidose check`")
