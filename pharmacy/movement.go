@@ -51,10 +51,10 @@ type movement struct {
 	*stored.Movement
 }
 
-func (o order) isMovement() bool { return o.movement != "" }
+func (o *order) isMovement() bool { return o.movement != "" }
 
-func (o order) asMovement() movement {
-	m := movement{o, &stored.Movement{}}
+func (o *order) asMovement() movement {
+	m := movement{*o, &stored.Movement{}}
 	_ = m.UnmarshalVTUnsafe([]byte(o.movement)) // What is damaged has no kind, and is refused.
 	return m
 }

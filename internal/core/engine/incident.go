@@ -15,7 +15,8 @@ import (
 // incidentSweepTicks is how often old incidents are looked for.
 const incidentSweepTicks = 64
 
-const haltIncidents = "incidents"
+// HaltIncidents is the reason why a cell is halted while it has too many open incidents.
+const HaltIncidents = "incidents"
 
 // raise opens an incident, unless the same proof has come before.
 func (e *Engine) raise(incident *wire.Incident) {
@@ -50,7 +51,7 @@ func (e *Engine) limitIncidents() {
 		e.state.Distrusted = distrusted
 		e.wakeAll()
 	}
-	e.setHalt(haltIncidents, tooMany && distrusted == nil)
+	e.setHalt(HaltIncidents, tooMany && distrusted == nil)
 }
 
 func (d *directory) servesAll(label string) bool {
