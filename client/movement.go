@@ -43,8 +43,9 @@ type MovementRecord struct {
 	// State is "recorded" once its calls have been answered.
 	State string `json:"state"`
 	// Effect is new_dose, same_dose, came_off or none. It is empty while the movement waits for an order's cabinet call.
-	Effect    string `json:"effect,omitempty"`
-	Incidents int    `json:"incidents,omitempty"`
+	Effect string `json:"effect,omitempty"`
+	// Raised has the kind of each incident that it has raised.
+	Raised []string `json:"raised,omitempty"`
 }
 
 // Report records a movement under the cabinet's own number. It is safe to repeat. It waits for billing and the register

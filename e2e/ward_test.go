@@ -143,7 +143,7 @@ func TestAWardReportsItsMovementsAndReadsTheLedger(t *testing.T) {
 	for _, system := range []string{"billing", "register"} {
 		in, err := c.deployment.System(system)
 		must(t, err)
-		if output, _ := c.command("reconcile", "--system", system, "--log", in.ActionLog()); !strings.Contains(output, "1 open incident") {
+		if output, _ := c.command("reconcile", "--system", system, "--log", in.ActionLog()); !strings.Contains(output, " 0 open incidents") {
 			t.Errorf("reconcile said %s", output)
 		}
 	}
@@ -182,11 +182,11 @@ func TestMovementsOfTheLostTimeCountAgainAndRepeatNoCall(t *testing.T) {
 		t.Fatal(output)
 	}
 	wantAnswer(t, c.report("a1", "returned", kept, "o1"), 200, `"billing"`)
-	wantAnswer(t, c.report("a1", "taken", lost, ""), 200, `"replies":{}`, `"incidents":1`)
+	wantAnswer(t, c.report("a1", "taken", lost, ""), 200, `"replies":{}`, `"raised":["calls_not_made"]`)
 	wantAnswer(t, c.report("a1", "returned", back, "o1"), 200, `"replies":{}`, "came_off")
 	register, err := c.deployment.System("register")
 	must(t, err)
-	if output, _ := c.command("reconcile", "--system", "register", "--log", register.ActionLog()); !strings.Contains(output, "2 open incidents") {
+	if output, _ := c.command("reconcile", "--system", "register", "--log", register.ActionLog()); !strings.Contains(output, " 0 open incidents") {
 		t.Errorf("reconcile said %s", output)
 	}
 

@@ -69,6 +69,8 @@ type Record[R any] struct {
 	// Incidents counts the task's, open and closed, in the answer to a read or a resend. Unless it
 	// is zero, the record may be wrong, and a door must not say that the task changed nothing.
 	Incidents int
+	// Raised has the kinds that its rules have given to [Task.Raise].
+	Raised []string
 	// Override is set in the same answers, if the task has one. It is the last, if that was overridden in turn. A door must tell of it.
 	Override *Record[R]
 
@@ -177,7 +179,7 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	r := &Record[R]{
 		Tenant: kept.Tenant, ID: kept.Id, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
 		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
-		Incidents: kept.Incidents, kept: kept,
+		Incidents: kept.Incidents, Raised: kept.Raised, kept: kept,
 	}
 	r.Cell, r.Position = engine.SeatOf(&kept.Task)
 	if kept.EndedMs != 0 {

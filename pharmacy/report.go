@@ -49,9 +49,10 @@ type MovementRecord struct {
 	AdmittedAt time.Time                  `json:"admitted_at"`
 	PlacedBy   string                     `json:"placed_by,omitempty"`
 	Replies    map[string]json.RawMessage `json:"replies"`
-	// Incidents and Created are as in a Record.
-	Incidents int  `json:"incidents,omitempty"`
-	Created   bool `json:"-"`
+	// Raised has the kind of each incident that it has raised.
+	Raised []string `json:"raised,omitempty"`
+	// Created is as in a Record.
+	Created bool `json:"-"`
 }
 
 // AsRecord shows a removal as an order that has been dispensed.
@@ -140,7 +141,7 @@ func showMovement(r *once.Record[order]) *MovementRecord {
 	shown := &MovementRecord{
 		Movement: Movement{r.Tenant, strings.TrimSuffix(r.ID, once.FactID("")), m.Kind, m.patient, m.cabinet, m.drug, m.quantity, m.orderedAt, m.by, m.Witness, m.OrderId, m.prescription},
 		State:    r.State, Effect: effectIn(r.Note("effect")), Cell: r.Cell, Position: r.Position, Moves: r.Moves, AdmittedAt: r.AdmittedAt, PlacedBy: r.PlacedBy,
-		Replies: map[string]json.RawMessage{}, Incidents: r.Incidents, Created: r.Created,
+		Replies: map[string]json.RawMessage{}, Raised: r.Raised, Created: r.Created,
 	}
 	for _, call := range []once.AnyCall{formulary, billing, register} {
 		if reply := r.Reply(call); len(reply) > 0 {

@@ -1413,7 +1413,7 @@ components:
         moves: {type: integer}
         admitted_at: {$ref: "#/components/schemas/Time"}
         placed_by: {type: string}
-        incidents: {type: integer}
+        raised: {type: array, items: {type: string}, description: The kind of each incident that it has raised.}
         replies: {type: object, additionalProperties: {$ref: "#/components/schemas/Reply"}}
     MovementParts:
       type: object

@@ -171,8 +171,8 @@ func (x *exchange) notify(ctx context.Context, o *order, wait time.Duration) err
 		o.problem = errUnnoticed
 	case noticed.Unlinked:
 		o.remark = "unlinked"
-	case noticed.Movement != nil && noticed.Movement.Incidents > 0:
-		o.remark = "incident"
+	case noticed.Movement != nil && len(noticed.Movement.Raised) > 0:
+		o.remark = noticed.Movement.Raised[0]
 	}
 	return err
 }
