@@ -130,6 +130,9 @@ func (h *hospital) check() {
 			h.fileMovement(o)
 		}
 	}
+	for _, p := range h.prescriptions {
+		h.findLives(p)
+	}
 	h.arrange()
 	for _, o := range h.orders {
 		if o.isMovement() {

@@ -159,7 +159,7 @@ func certainly(is bool) certainty {
 }
 
 // discharged says whether a discharge had stopped the prescription. That goes by the earliest start that it has had.
-func (h *hospital) discharged(p *prescription, during period) (found certainty) {
+func (h *hospital) discharged(p *life, during period) (found certainty) {
 	for _, m := range p.messages {
 		if m.Status == "" && m.sentUS <= during.toUS {
 			found = max(found, min(h.dischargedAfter(m.Patient, parseTime(m.Start).UnixMicro(), during), max(maybe, certainly(m.doneUS < during.fromUS))))
@@ -172,7 +172,7 @@ func (h *hospital) discharged(p *prescription, during period) (found certainty) 
 func (h *hospital) mayBeCutOff(o *order) bool {
 	during := period{o.sentUS, o.endedUS}
 	return h.dischargedAfter(o.fields.Patient, parseTime(o.fields.OrderedAt).UnixMicro(), during) != no ||
-		o.fields.Prescription != "" && h.discharged(h.prescription(o.fields.Prescription), during) != no
+		o.fields.Prescription != "" && h.discharged(h.prescription(o.fields.Prescription).lives[0], during) != no
 }
 
 // checkDischarges holds that no dose which is dated before a discharge leaves after its 200, and that one which comes later is cancelled.
