@@ -155,7 +155,7 @@ func (h *hospital) checkEffect(m *order) {
 	fits := no
 	if named != nil {
 		kin := h.kinOfOrder(m, false)
-		fits = min(precedes(named, m), named.isDose(), kin[named.fields.Patient], certainly(sameDrug(named.fields.Drug, m.fields.Drug)))
+		fits = min(precedes(h.byID[m.fields.Of], m), precedes(named, m), named.isDose(), kin[named.fields.Patient], certainly(sameDrug(named.fields.Drug, m.fields.Drug)))
 		if fits == yes && h.mayHaveExpired(named, m.seenUS) || named.isMovement() && named.effect() == "" {
 			fits = maybe
 		}
@@ -246,12 +246,13 @@ func (h *hospital) supersededUS(o *order) int64 {
 	return us
 }
 
-// checkSuperseded holds that an order which a removal has taken the place of releases no dose afterwards.
+// checkSuperseded holds that an order which a removal has taken the place of releases no dose afterwards, even by an override.
 func (h *hospital) checkSuperseded(o *order) {
+	sendersID, _, _ := strings.Cut(o.id, overrideSuffix)
 	late := func(a *answer) bool {
-		return a.record != nil && a.Request.Of == o.id && a.EndUS < o.sentUS && o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
+		return a.record != nil && a.Request.Of == sendersID && a.EndUS < o.sentUS && o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
 	}
-	if o.released() && slices.ContainsFunc(h.removalsNaming[o.id], late) {
+	if o.released() && slices.ContainsFunc(h.removalsNaming[sendersID], late) {
 		h.found.add(NoGuess, "superseded_but_released", "a removal that names it had been answered before it was sent, but its dose was released", o)
 	}
 }

@@ -72,7 +72,7 @@ func (h *hospital) checkOverride(o *order) {
 		case !a.overrides || h.mayHaveExpired(first, a.EndUS):
 		case a.HTTP == http.StatusNotFound && a.StartUS > first.seenUS, a.HTTP == http.StatusConflict && a.StartUS > o.seenUS:
 			h.found.add(Durable, "record_lost", fmt.Sprintf("an override got %d at %d", a.HTTP, a.EndUS), o, first)
-		case a.HTTP == http.StatusConflict && first.overridable() && a.StartUS > first.endedUS && a.EndUS < first.cancelledUS():
+		case a.HTTP == http.StatusConflict && first.overridable() && a.StartUS > first.endedUS && a.EndUS < min(first.cancelledUS(), h.supersededUS(first)):
 			h.found.add(NoGuess, "override_refused", fmt.Sprintf("it got 409 at %d, though its order was rejected and not cancelled", a.EndUS), o, first)
 		}
 	}
