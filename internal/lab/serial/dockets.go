@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -32,6 +33,9 @@ func (c *checker) shownOf(tenant string, claim engine.Claim) []Docket {
 // keptUntilUS returns the first moment at which a cell may have forgotten a docket, which is a retention after the time that the rules give.
 // Until then it is held to all that it was. Later nobody can know what a task read, since a gap ages it only if it was measured.
 func (c *checker) keptUntilUS(tenant string, claim engine.Claim) int64 {
+	if claim.State == subjects.Table { // It is the engine's own, and outlasts every run.
+		return math.MaxInt64
+	}
 	last, changedUS := &wire.DocketReading{}, int64(0)
 	untilUS := func(byUS int64) int64 {
 		fromUS := int64(math.MaxInt64 / 2)
