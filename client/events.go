@@ -11,7 +11,7 @@ import (
 type Event struct {
 	// ID is the same whenever the event is repeated.
 	ID string `json:"id"`
-	// Kind is "released", "rejected", "failed" or "incident". Pass over any other.
+	// Kind is "released", "rejected", "failed", "movement" or "incident". Pass over any other.
 	Kind string    `json:"kind"`
 	At   time.Time `json:"at"`
 	// Order has its sender's own id. If the event is of an override, Override has the id of that.
@@ -19,6 +19,15 @@ type Event struct {
 	Override string    `json:"override,omitempty"`
 	Reason   string    `json:"reason,omitempty"`
 	Incident *Incident `json:"incident,omitempty"`
+	// Movement is nil unless the event is of one. OrderID is then its id and "~m", and OrderedAt when it happened.
+	Movement *EventMovement `json:"movement,omitempty"`
+}
+
+// EventMovement has the parts of a Movement that an Order lacks.
+type EventMovement struct {
+	Kind    MovementKind `json:"kind"`
+	Witness string       `json:"witness,omitempty"`
+	OrderID string       `json:"order_id,omitempty"`
 }
 
 type (

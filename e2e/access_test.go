@@ -269,11 +269,18 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	c.caller.place("a1", dispensed)
 	method, path, billedTwice := requestAbout("POST "+orderRoute+"/evidence", dispensed)
 	insist(func() answer { return c.caller.send("a1", method, path, billedTwice) })
-	c.description().ask("PUT "+prescriptionRoute, dispensed, "", 200)
+	d := c.description()
+	for _, route := range []string{prescriptionRoute, linkRoute, dischargeRoute} {
+		d.ask("PUT "+route, dispensed, "", 200)
+	}
+	c.report("a1", "taken", dispensed, "")
 	c.leaveInDoubt(inDoubt)
 
 	for route, rule := range rules {
 		c.caller.send("a2", http.MethodPut, pathOf(dispensed), []byte(`{}`)) // Only the latest refusals are listed.
+		if route == "GET "+linkRoute { // It may have been undone.
+			d.ask("PUT "+linkRoute, dispensed, "", 200)
+		}
 		for _, h := range holders {
 			refusal, order := rule.refusal(h, "h900"), dispensed
 			if refusal != 0 && rule.admits(access.Submitting) {

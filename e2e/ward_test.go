@@ -49,13 +49,16 @@ func (d *description) askOfPatientsAndMovements() {
 	d.ask("DELETE "+linkRoute, about, "", 200)
 }
 
-// report sends a movement until it is answered, and keeps that for the audit.
-func (c *cell) report(replica, kind string, m history.Request, named string, headers ...string) answer {
+// report sends a movement until the answer is final.
+func (c *cell) report(replica, kind string, m history.Request, named string) answer {
+	return insist(func() answer { return c.reportOnce(replica, kind, m, named) })
+}
+
+// reportOnce keeps its attempt for the audit.
+func (c *cell) reportOnce(replica, kind string, m history.Request, named string, headers ...string) answer {
 	line := history.Attempt{Op: "movement", Request: m, StartUS: time.Now().UnixMicro()}
 	line.Request.Kind, line.Request.Of, line.Request.By = kind, named, "Zoë N"
-	got := insist(func() answer {
-		return c.caller.send(replica, http.MethodPut, "/v1/hospitals/h900/movements/"+m.OrderID, movementOf(kind, m, named), headers...)
-	})
+	got := c.caller.send(replica, http.MethodPut, "/v1/hospitals/h900/movements/"+m.OrderID, movementOf(kind, m, named), headers...)
 	line.DueUS, line.EndUS, line.HTTP, line.Body = line.StartUS, time.Now().UnixMicro(), got.status, got.body
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -109,10 +112,10 @@ func TestAWardReportsItsMovementsAndReadsTheLedger(t *testing.T) {
 	c.report("a1", "returned", like("stray", 1), "nothing")
 	must(t, c.Pause("standin-billing"))
 	taken := like("vend", 3)
-	d.check(put, 202, c.report("a1", "taken", taken, "", "Prefer", "wait=0"))
+	d.check(put, 202, c.reportOnce("a1", "taken", taken, "", "Prefer", "wait=0"))
 	wantAnswer(t, d.ask("GET "+patientRoute+"/doses", taken, "", 200), 200, `"order_id":"o1","drug":"d0003","quantity":1`, `"order_id":"vend~m"`)
 	must(t, c.Resume("standin-billing"))
-	c.report("a1", "taken", taken, "", "Prefer", "wait=60")
+	c.report("a1", "taken", taken, "")
 	c.caller.place("a1", like("o2", 1))
 	c.caller.place("a1", newOrder("plain", "ann", "d0004", 1))
 	c.audit()

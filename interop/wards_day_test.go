@@ -170,7 +170,11 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 	}
 	shown := s.forwardedToFHIR(t, len(events.Events))
 	for _, event := range events.Events {
-		status := map[string]string{"released": "completed", "rejected": "declined"}[event.Kind]
+		kind := event.Kind
+		if event.Movement != nil {
+			kind = string(event.Movement.Kind)
+		}
+		status := map[string]string{"released": "completed", "rejected": "declined", "taken": "completed", "returned": "unknown", "wasted": "unknown"}[kind]
 		if text := string(shown[event.ID]); !strings.Contains(text, event.OrderID) || !strings.Contains(text, `"status":"`+status+`"`) {
 			t.Errorf("%+v was forwarded as %s", event, text)
 		}
