@@ -39,7 +39,10 @@ We had no real cabinet. One's count may leave out returns, which often go to a b
 
 ## Do the checkers bite?
 
-BITES
+The first 200 seeds of `sim --ward` under both checks failed 6 times, and each time the audit was wrong.
+
+- Three overrides got 409 after a removal had named their rejected order. The contract has a removal cancel it. The audit now allows that, and forbids such an override's dose.
+- Three returns were admitted before the removal that they named, which then turned out to be an order's dose. The audit had gone straight to the order. It now wants the removal first, for either verdict.
 
 ## Choices where the contract is silent
 

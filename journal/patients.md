@@ -12,7 +12,7 @@ Only the last was built, so the others have reasons and no numbers.
 | Option | Why not |
 | --- | --- |
 | The door rewrites the patient to one id of the group | It races the link, rewrites records, and can't be undone. |
-| Every order claims a docket of its patient | A third claim moves each prescribed order out of its flat layout, and every plain order pays a read of 12 µs. It would still lack the other ids' lanes. |
+| Every order claims a docket of its patient | A third claim moves each prescribed order out of its flat layout, and every plain order pays a read of the disk. It would still lack the other ids' lanes. |
 | Lanes are named by the group's least id | Each link must move the tasks in flight between lanes. After an unlink, an order that goes by the old link has lost the lane that it must wait in. |
 | **A task keeps its standing, stays in its own lane, and follows earlier tasks in the others'** | Chosen. |
 
@@ -33,11 +33,19 @@ A discharge writes to no prescription. The rules hold a prescription's earliest 
 
 - An unlink leaves the cut-off with both ids. Otherwise it would revive prescriptions after a 200 had shown them stopped.
 - A cut-off is kept for 366 days, the longest course. Terms that come after it could outlast that, so they store the stop.
-- Links are kept for good. One that lapsed would silently give a patient two limits. Each costs about 200 bytes, and an id may have 64.
+- Links are kept for good. One that lapsed would silently give a patient two limits. One id may be named by 64, and a patient may have 32 ids.
 
 ## What it costs
 
-COSTS
+`unidose-lab engine tiny` with 50,000 stored, before and after, on a crowded machine. Its orders use no link, discharge or movement.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU on the loop for an order, in three runs | 25.8, 29.8, 27.6 µs | 34.3, 27.7, 28.0 µs |
+| Allocations | 4.6 | 4.6 |
+| Bytes written, and of log | 486, 342 | 486, 342 |
+
+Both print the same hash. The runs are too noisy to show a few percent, but a profile gives the look at the list 0.25%. The cost to a hospital that has links was not measured.
 
 ## Left as it is
 
