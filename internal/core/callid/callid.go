@@ -64,3 +64,12 @@ func Attempt(id string) uint32 {
 
 // AttemptsPrefix begins the id of each attempt at that one's call.
 func AttemptsPrefix(id string) string { return id[:strings.LastIndexByte(id, ':')+1] }
+
+// FactSuffix ends the id of a fact's task, and of no other. See engine/facts.go.
+const FactSuffix = "~m"
+
+// IsFact is given a task's id.
+func IsFact(id string) bool { return strings.HasSuffix(id, FactSuffix) }
+
+// IsOfFact is given a call's.
+func IsOfFact(call string) bool { return IsFact(split(call)[3]) }
