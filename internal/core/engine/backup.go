@@ -19,7 +19,7 @@ func (e *Engine) FenceAsRestored() {
 	if len(e.state.Fence.Testimonies) == 1 { // It was not fenced already.
 		e.state.Fence.RememberedMs = e.state.NowMs
 	}
-	e.state.Horizon = nil // Each start from this backup must get a mark of its own.
+	e.horizon.Drop() // Each start from this backup must get a mark of its own.
 	e.state.BackedUpMs = e.state.NowMs
 }
 

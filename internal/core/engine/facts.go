@@ -112,5 +112,5 @@ func (e *Engine) isOfLostFact(attempt *wire.Evidence) bool {
 	if held == nil && e.state.Replay != nil {
 		return true
 	}
-	return e.timeOf(attempt) < lostMS && (held == nil || callNamed(held, callid.Name(attempt.Call)).GetStage() == wire.Call_DROPPED)
+	return e.timeOf(attempt) < lostMS && (held == nil || ondisk.CallNamed(held, callid.Name(attempt.Call)).GetStage() == wire.Call_DROPPED)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -10,8 +11,6 @@ import (
 
 // After an unproven void, an epoch waits this many times a call's time to ask again. The recipient may be back.
 const unprovenVoidCalls = 10
-
-func (in *instance) controller() recipient.Controller { return recipient.Known(in.Whereabouts) }
 
 // sent is for a call that has an attempt out.
 func (c call) sent() recipient.Attempt {
@@ -26,24 +25,24 @@ func (c call) canBeSettled() bool {
 // keepForQuiz comes before an attempt is answered by its system's own reply.
 func (c call) keepForQuiz() {
 	e, in := c.task.engine, c.instance()
-	switch now := e.timeAt(in); {
+	switch now := e.pool.TimeAt(in); {
 	case c.Epoch != in.Number:
-		in.controller().NoteHearsay(c.sent(), c.attemptID())
+		in.Controller().NoteHearsay(c.sent(), c.attemptID())
 		if in.Open && in.Settle {
-			in.controller().ChallengeHearsay()
-			e.putChallenge(in)
+			in.Controller().ChallengeHearsay()
+			e.pool.PutChallenge(in)
 		}
 	case c.rare().Recipient != nil:
-		in.controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
+		in.Controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
 	default:
-		in.controller().NoteAnswered(c.scratchID(), now.Tick, now.Call)
+		in.Controller().NoteAnswered(c.scratchID(), now.Tick, now.Call)
 	}
 }
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
 func (c call) noteRecipient() {
 	c.sent().CheckHearsay(c.sharesEpochWith)
-	c.ownRare().Recipient = c.instance().controller().Describe(c.sent())
+	c.ownRare().Recipient = c.instance().Controller().Describe(c.sent())
 }
 
 // sharesEpochWith reports whether that attempt went in the epoch of this one. A record keeps only the epoch of a call's last.
@@ -53,13 +52,13 @@ func (c call) sharesEpochWith(id string) bool {
 	if origin, _ := callid.Origin(id); !made || origin != e.cell {
 		return false
 	}
-	its := other.call()
-	isAtInstance := callid.System(other.spec.Name) == c.instance().System && its.Instance == c.instance().Instance
-	return isAtInstance && other.number == its.Voids+1 && its.Epoch == c.Epoch
+	its := other.Call()
+	isAtInstance := callid.System(other.Name) == c.instance().System && its.Instance == c.instance().Instance
+	return isAtInstance && other.Number == its.Voids+1 && its.Epoch == c.Epoch
 }
 
 // noteRecipients is for the end of an epoch. If its system has restarted, later replies may be another controller's.
-func (e *Engine) noteRecipients(in *instance, restarted bool) {
+func (e *Engine) noteRecipients(in *instances.Instance, restarted bool) {
 	for _, call := range e.callsOut(in) {
 		if call.noteRecipient(); restarted {
 			call.ownRare().Recipient.Interrupted = true
@@ -68,7 +67,7 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 }
 
 // interruptEarlierAttempts keeps a successor's replies out of their quizzes, since their recipient may yet return.
-func (e *Engine) interruptEarlierAttempts(in *instance) {
+func (e *Engine) interruptEarlierAttempts(in *instances.Instance) {
 	for _, call := range e.callsOut(in) {
 		if r := call.rare().Recipient; r != nil && call.Epoch != in.Number {
 			r.Interrupted = true
@@ -77,21 +76,21 @@ func (e *Engine) interruptEarlierAttempts(in *instance) {
 }
 
 // takeNewsOfRecipient is for the open epoch. A cell that has been quiet knows little of the controller, and its shim sees the other cells' calls too.
-func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.Forwarded) {
+func (e *Engine) takeNewsOfRecipient(in *instances.Instance, news *wire.Forwarded) {
 	if news.Answered != "" {
-		in.controller().KnowOnlyBy(news.Answered)
+		in.Controller().KnowOnlyBy(news.Answered)
 	}
-	if now := e.timeAt(in); news.JustAnswered != "" {
-		in.controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
+	if now := e.pool.TimeAt(in); news.JustAnswered != "" {
+		in.Controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
 	}
 	e.gradeChallenge(in, news.Challenge)
 }
 
 // takeLastNewsOfRecipient is for the end of the latest epoch.
-func (e *Engine) takeLastNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
-	if now := e.timeAt(in); news.Answered != "" {
+func (e *Engine) takeLastNewsOfRecipient(in *instances.Instance, news *wire.CloseEpoch) {
+	if now := e.pool.TimeAt(in); news.Answered != "" {
 		e.noteRecipients(in, false)
-		in.controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
+		in.Controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
 	}
 	if news.Answered != "" || news.Restarted {
 		e.noteRecipients(in, news.Restarted)
@@ -136,10 +135,10 @@ func (c call) takeVoid(void *wire.Reply) {
 
 // renewName keeps later calls from being quizzed for a database that has gone.
 func (c call) renewName(void *wire.Reply) {
-	if e, in := c.task.engine, c.instance(); in.Open && in.controller().DoubtsName(c.sent(), void) {
+	if e, in := c.task.engine, c.instance(); in.Open && in.Controller().DoubtsName(c.sent(), void) {
 		e.noteRecipients(in, true)
-		in.controller().AskNameAgain()
-		e.putChallenge(in)
+		in.Controller().AskNameAgain()
+		e.pool.PutChallenge(in)
 	}
 }
 
@@ -160,7 +159,7 @@ func (c call) restsAfterUnprovenVoid() bool {
 
 // mayGetUnprovenVoid is for an attempt that is about to end on somebody's word.
 func (c call) mayGetUnprovenVoid() bool {
-	return c.instance().controller().MayGetAnothersVoid(c.sent())
+	return c.instance().Controller().MayGetAnothersVoid(c.sent())
 }
 
 // isUnprovenVoid is for an answer that comes after its attempt was settled.
@@ -168,8 +167,16 @@ func isUnprovenVoid(late *wire.Reply, settled *wire.Settled) bool {
 	return len(late.Body) == 0 && (!late.Proven || settled.UnprovenVoid)
 }
 
-// couldBeVoid is false if the attempt has its system's own reply. A log that calls it void is then another controller's.
-func (a attempt) couldBeVoid() bool {
-	said := a.settled()
-	return said != nil && !said.Logged
+func (e *Engine) gradeChallenge(in *instances.Instance, answer *wire.ChallengeAnswer) {
+	controller := in.Controller()
+	if !controller.Awaits(answer) {
+		return
+	}
+	if controller.IsAnother(answer) {
+		e.interruptEarlierAttempts(in)
+	}
+	controller.Grade(answer)
+	e.pool.PutChallenge(in)
+	e.pool.OfferPlace(in)
+	e.pool.Stir(in)
 }

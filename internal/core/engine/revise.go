@@ -68,7 +68,7 @@ func (e *Engine) storeRevision(r *wire.Revise, claim planning.Claim, verdict doc
 		holders = append(holders, e.lanes.PositionOf(c))
 	}
 	e.dockets.Revise(e.stateKey(r.Tenant, claim), verdict, e.Moves(r.Tenant), holders)
-	subjects.NoteWrite(e.state, r.Tenant, claim)
+	e.subjects.NoteWrite(r.Tenant, claim)
 	if e.homes.Tenancy(r.Tenant).GetMove() != nil { // Its sweep may have passed the docket, which then goes with this record.
 		e.fileNameEntry(r.Tenant, claim.State+"/"+claim.Key, &wire.NameEntry{Revised: &wire.DocketName{State: claim.State, Key: claim.Key}})
 	}

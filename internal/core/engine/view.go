@@ -7,16 +7,16 @@ import "larchfield.example/unidose/internal/core/engine/view"
 func (e *Engine) View(disk Disk) *view.View {
 	v := e.ViewOfArchive()
 	v.Table = e.table.Freeze(disk)
-	v.Acts, v.Parked, v.ForgottenMoves = e.state.Acts, e.queues.Places(), e.forgottenMoves()
+	v.Acts, v.Parked, v.ForgottenMoves = e.acts.Count(), e.queues.Places(), e.forgottenMoves()
 	v.ExpiredMS, v.Follows = e.ages.ExpiredMS(), e.homes.Followers()
-	v.Unexported = e.state.Unexported
+	v.Unexported = e.records.Unexported()
 	v.Trail = e.trail.Freeze(&v.Table)
 	return v
 }
 
 // ViewOfArchive is always quick, and can only finish a Lookup or a Reading.
 func (e *Engine) ViewOfArchive() *view.View {
-	v := &view.View{Planner: plannerOf(e.rules), Records: e.table.Records.Freeze(), Entries: e.table.Entries.Freeze(), LapsedMS: e.ages.LapsedMS()}
+	v := &view.View{Planner: PlannerOf(e.rules), Records: e.table.Records.Freeze(), Entries: e.table.Entries.Freeze(), LapsedMS: e.ages.LapsedMS()}
 	v.Histories = e.histories.Freeze(v.Entries, v.Table.Fail)
 	return v
 }

@@ -112,7 +112,7 @@ func (d draft) link(r *wire.Revise, change *wire.SubjectChange) (refusal string)
 	case change.Undo && (held == nil || held.Undone):
 		return ""
 	case change.Undo:
-		asOfNS = max(held.AsOfNs, d.state.NowMs*ondisk.NsPerMS)
+		asOfNS = max(held.AsOfNs, d.now.MS()*ondisk.NsPerMS)
 	case held != nil && asOfNS <= held.AsOfNs:
 		return ""
 	}

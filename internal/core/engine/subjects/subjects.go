@@ -14,6 +14,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -26,33 +27,35 @@ func Claim(subject string) planning.Claim { return planning.Claim{State: Table, 
 // A Store has a cell's subjects.
 type Store struct {
 	dockets docket.Store
-	state   *wire.EngineState
+	now     present.Cell
+	// tenants is its part of the saved state, the TenantsWithSubjects.
+	tenants *[]uint64
 	homes   *homes.Homes
 	fail    func(error)
 }
 
 // New returns the store that has that saved state.
 func New(dockets docket.Store, state *wire.EngineState, h *homes.Homes, fail func(error)) *Store {
-	return &Store{dockets, state, h, fail}
+	return &Store{dockets, present.Of(state), &state.TenantsWithSubjects, h, fail}
 }
 
 // NoteWrite must be told of each docket that is revised or adopted.
-func NoteWrite(state *wire.EngineState, tenant string, claim planning.Claim) {
-	if i, known := placeOf(state, tenant); !known && claim.State == Table {
-		state.TenantsWithSubjects = slices.Insert(state.TenantsWithSubjects, i, xxhash.Sum64String(tenant))
+func (s *Store) NoteWrite(tenant string, claim planning.Claim) {
+	if i, known := s.placeOf(tenant); !known && claim.State == Table {
+		*s.tenants = slices.Insert(*s.tenants, i, xxhash.Sum64String(tenant))
 	}
 }
 
-func placeOf(state *wire.EngineState, tenant string) (int, bool) {
-	return slices.BinarySearch(state.TenantsWithSubjects, xxhash.Sum64String(tenant))
+func (s *Store) placeOf(tenant string) (int, bool) {
+	return slices.BinarySearch(*s.tenants, xxhash.Sum64String(tenant))
 }
 
 // load returns nil if nothing has been said of the subject.
 func (s *Store) load(tenant, id string) *wire.Subject {
-	if len(s.state.TenantsWithSubjects) == 0 || id == "" {
+	if len(*s.tenants) == 0 || id == "" {
 		return nil
 	}
-	if _, hasAny := placeOf(s.state, tenant); !hasAny {
+	if _, hasAny := s.placeOf(tenant); !hasAny {
 		return nil
 	}
 	terms := s.dockets.Terms(ondisk.AppendStateKey(nil, tenant, Claim(id), s.homes.Tenancy(tenant).GetSecondSet()))

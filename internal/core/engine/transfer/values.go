@@ -10,7 +10,6 @@ import (
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
-	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
@@ -56,10 +55,10 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 	for i, stored := range page.Values {
 		if claim := (planning.Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
 			key := ondisk.HistoryKey(page.Move.Tenant, claim)
-			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.State.Settings))
+			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.Now.Settings()))
 		} else if docket.IsTable(claim.State) {
 			cp.Dockets.Adopt(ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
-			subjects.NoteWrite(cp.State, page.Move.Tenant, claim)
+			cp.Subjects.NoteWrite(page.Move.Tenant, claim)
 		} else {
 			ondisk.SetValue(cp.Table, ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		}
