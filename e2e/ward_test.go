@@ -118,7 +118,9 @@ func TestAWardReportsItsMovementsAndReadsTheLedger(t *testing.T) {
 	c.report("a1", "taken", taken, "")
 	c.caller.place("a1", like("o2", 1))
 	c.caller.place("a1", newOrder("plain", "ann", "d0004", 1))
-	c.audit()
+	if counts := c.audit(); counts.Recorded != 3 {
+		t.Errorf("the audit counts %+v", counts)
+	}
 
 	wantAnswer(t, d.ask("GET /v1/hospitals/{hospital}/events", taken, "", 200), 200, `"kind":"movement"`, `"kind":"unknown_dose"`)
 	wantAnswer(t, d.ask("GET /v1/incidents", taken, "", 200), 200, `"order_id":"stray~m"`)

@@ -76,6 +76,8 @@ type Counts struct {
 	// Actions counts calls performed, and Manual those settled by a pharmacist.
 	Actions int `json:"actions"`
 	Manual  int `json:"manual"`
+	// Recorded counts the movements that were seen to end. Any other is among the orders.
+	Recorded int `json:"recorded,omitempty"`
 	// Reads counts the gets and doses reads that were answered.
 	Reads int `json:"reads"`
 	// Searched counts the patients and orders on whose reads Porcupine ruled,
@@ -96,6 +98,7 @@ func (c *Counts) add(other Counts) {
 	c.Refused += other.Refused
 	c.Actions += other.Actions
 	c.Manual += other.Manual
+	c.Recorded += other.Recorded
 	c.Reads += other.Reads
 	c.Searched += other.Searched
 	c.Unsearched += other.Unsearched
@@ -122,6 +125,9 @@ func (r Report) String() string {
 	c := r.Counts
 	fmt.Fprintf(&text, "%d orders: %d dispensed, %d rejected, %d failed, %d refused, %d pending, %d in doubt, %d never answered\n",
 		c.Orders, c.Dispensed, c.Rejected, c.Failed, c.Refused, c.Pending, c.InDoubt, c.Unanswered)
+	if c.Recorded > 0 {
+		fmt.Fprintf(&text, "%d movements recorded\n", c.Recorded)
+	}
 	fmt.Fprintf(&text, "%d outside actions, %d calls settled by a pharmacist, %d reads\n", c.Actions, c.Manual, c.Reads)
 	for _, ruling := range r.Rulings {
 		fmt.Fprintf(&text, "%-9s %d. %s\n", ruling.Verdict, ruling.Promise, ruling.Title)
@@ -187,12 +193,16 @@ func (c *Counts) addOrder(o *order) {
 	if !o.placed {
 		return
 	}
-	c.Orders++
 	for s := range systems {
 		if o.agreed[s].manual() {
 			c.Manual++
 		}
 	}
+	if o.state() == recorded {
+		c.Recorded++
+		return
+	}
+	c.Orders++
 	switch state := o.state(); {
 	case state == dispensed:
 		c.Dispensed++
