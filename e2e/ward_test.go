@@ -86,9 +86,13 @@ func TestAWardLinksAndDischargesItsPatients(t *testing.T) {
 	c.caller.revise("a1", "ann", termsFor("ann", 0, 0))
 	out, late := doseOf("out", "ann"), newOrder("late", "ann", "d0006", 1)
 	c.leaveInDoubt(out)
-	d.ask("PUT "+linkRoute, ann, "", 202, "Prefer", "wait=0")
+	askOnce := func(route, body string) {
+		method, path, _ := requestAbout(route, ann)
+		d.check(route, 202, c.caller.send("a1", method, path, []byte(body), "Prefer", "wait=0"))
+	}
+	askOnce("PUT "+linkRoute, `{"as_of":"`+now()+`","why":"one after all"}`)
 	discharge := `{"at":"` + now() + `"}`
-	d.ask("PUT "+dischargeRoute, ann, discharge, 202, "Prefer", "wait=0")
+	askOnce("PUT "+dischargeRoute, discharge)
 	must(t, c.Resume("standin-cabinet"))
 	d.ask("PUT "+dischargeRoute, ann, discharge, 200, "Prefer", "wait=60")
 	wantAnswer(t, c.caller.place("a1", late), 424, "cancelled")

@@ -44,6 +44,8 @@ The first 200 seeds of `sim --ward` under both checks failed 6 times, and each t
 - Three overrides got 409 after a removal had named their rejected order. The contract has a removal cancel it. The audit now allows that, and forbids such an override's dose.
 - Three returns were admitted before the removal that they named, which then turned out to be an order's dose. The audit had gone straight to the order. It now wants the removal first, for either verdict.
 
+One of the next 100 found an order waiting behind another patient id's bad reply. The ids were linked, which the simulator's check of who may wait for whom did not know.
+
 ## Choices where the contract is silent
 
 - A second removal that names the same order is a dose of its own. The cabinet has opened twice.

@@ -154,6 +154,16 @@ func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
 	plan := task.job.program.Plan()
 	for _, claim := range plan.Claims {
 		places = append(places, place{fmt.Sprint(task.Tenant, " claims ", claim.State, "/", claim.Key), task.HoldsClaims})
+		if claim.Key == plan.Subject && slices.Contains(w.load.App.Rules.BySubject(), claim.State) {
+			for _, id := range task.Subject.GetLinked() { // It reads under these too, but holds nobody up there.
+				places = append(places, place{fmt.Sprint(task.Tenant, " claims ", claim.State, "/", id), false})
+			}
+		}
+	}
+	sendersID, _, _ := strings.Cut(task.Id, "~o")
+	places = append(places, place{task.Tenant + " is " + sendersID, task.HoldsClaims || len(own) > 0 && callid.IsFact(task.Id)})
+	if plan.Names != "" { // A fact waits for the task that it names.
+		places = append(places, place{task.Tenant + " is " + plan.Names, false})
 	}
 	for i, lane := range plan.Lanes {
 		if flaw, isOwn := own[i]; lane != "" {

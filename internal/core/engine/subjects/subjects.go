@@ -1,7 +1,7 @@
 // Package subjects keeps what clients say of a task's subject: which other ids it has, and before when its tasks are cut off.
 //
 // Each id has a docket, so it is stored, moved and expired as one. A change is written to the docket of every id that
-// it bears on, and so a task reads only its own. A tenant that has never had one reads nothing. See journal/patients.md.
+// it bears on, and so a task reads only its own. A tenant that has never had one reads nothing.
 package subjects
 
 import (
