@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/connector"
 )
@@ -160,7 +161,7 @@ func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
 			}
 		}
 	}
-	sendersID, _, _ := strings.Cut(task.Id, "~o")
+	sendersID, _, _ := strings.Cut(task.Id, ondisk.OverrideSuffix)
 	places = append(places, place{task.Tenant + " is " + sendersID, task.HoldsClaims || len(own) > 0 && callid.IsFact(task.Id)})
 	if plan.Names != "" { // A fact waits for the task that it names.
 		places = append(places, place{task.Tenant + " is " + plan.Names, false})
