@@ -278,7 +278,7 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 
 	for route, rule := range rules {
 		c.caller.send("a2", http.MethodPut, pathOf(dispensed), []byte(`{}`)) // Only the latest refusals are listed.
-		if route == "GET "+linkRoute { // It may have been undone.
+		if route == "GET "+linkRoute {                                       // It may have been undone.
 			d.ask("PUT "+linkRoute, dispensed, "", 200)
 		}
 		for _, h := range holders {
