@@ -39,7 +39,7 @@ func TestAShelfReadsLikeListsThatAreRewritten(t *testing.T) {
 		}
 		s.Expire(nowMS-retentionMS, nil, testEraMS)
 
-		selection, position := Selection{key, [][]string{nil, {tag}, {tag, "tag0"}}[nowMS%3], nowMS - random.Int64N(retentionMS), 0}, uint64(nowMS)
+		selection, position := Selection{key, nil, [][]string{nil, {tag}, {tag, "tag0"}}[nowMS%3], nowMS - random.Int64N(retentionMS), 0}, uint64(nowMS)
 		want := slices.DeleteFunc(slices.Clone(lists[key]), func(e Entry) bool {
 			return e.AdmittedMS <= selection.SinceMS || e.Position > position || selection.Tags != nil && !slices.Contains(selection.Tags, e.Tag)
 		})

@@ -17,7 +17,7 @@ export function ledgerPage({ signal, cell, query }) {
   const [hospital, list] = [hospitalOf(cell, query), h('div', { id: 'ledger' })];
   if (query.has('hospital')) { // A page reads all the records of its time, so it is not polled.
     redraw(list, h('p', { class: 'lead' }, 'Asking the cell…'));
-    ask(`${pathAt(hospital, 'ledger')}?${new URLSearchParams([...query].filter(([name]) => filters.includes(name)))}`).then((answer) => {
+    ask(`${pathAt(hospital, 'ledger')}?${new URLSearchParams([...query].filter(([name]) => filters.includes(name)))}`).then((/** @type {{status: number, body: any}} */ answer) => {
       if (!signal.aborted) redraw(list, answer.status === 200 ? lines(hospital, answer.body, query) : lack('the ledger', answer));
     });
   }
