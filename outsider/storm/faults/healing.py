@@ -76,6 +76,7 @@ class Healing(Family):
         is_caught_up = self._status(new).get("trusted")
         self._machine.kill(*others[:2])
         absence.close()
+        self._network.heal()  # The successor is now needed for each commit, and slow links are no part of this fault.
         self._line["excuses"] += ["majority"] * (not is_caught_up)
         with self._outage(others[:2]) if is_caught_up else contextlib.nullcontext():
             time.sleep(HOLD_S)
