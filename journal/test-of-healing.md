@@ -22,7 +22,8 @@ P118 to P122 are new in [the saved list](../outsider/promises.md). The `heal-` s
 | Full disks cost only 429s | `full-disks`, and by hand `move`, `balance` and `retire` beside a full cell | N2701, N2702 |
 | `reconcile --logs` takes each log for its own instance | By hand, after three handovers, with one log missing and two swapped | Held |
 
-Ten runs of the eight scenarios held, with 65,000 orders at about 40 a second, on a machine that was starved throughout.
+Of 19 runs of the eight scenarios, at about 40 orders a second on a machine that was starved throughout, 13 held, with 85,000 orders. One showed N2700, one gave no verdict, and four are [below](#where-the-new-scenarios-were-wrong).
+None broke a rule of safety. Three scenarios were played again after the last fix.
 A build that erases at once was caught by `heal-relapses`. No build with a double vote was put to these scenarios.
 
 **Not tried:** dead name servers, the time of a large catch-up, full disks amid the drawn handovers, and a new Go client that knows only addresses which have lost their names.
@@ -55,6 +56,9 @@ If both other disks that have it are then lost, an entry is forgotten with two l
 ## Where the new scenarios were wrong
 
 - In the first `heal-losses`, 166 orders were never admitted. Every attempt was answered, but the senders spent their last 50 s on spares too. After the last fault they now go to the holders. The rule and its time are the same.
+- With seed 7, `heal-losses` twice acknowledged nothing for 5 to 7 s. The successor was one of the last three, and its links still had the round trip of 500 ms that serves to aim at a stage.
+  The cell elected a leader over them, and each order then took over 2 s. Those links are now mended as the two are killed, and the rule is the same. No second model has read that change.
+  In that run 159 orders were also left unfinished. The one that was traced had not been sent again, since the senders were starved. Nothing was changed for that, and it did not recur with that seed.
 - `heal-retire` waited for machines that it had yet to start, and `heal-balance` made reads that it left out of its record.
 
 ## A second reading of a changed test
