@@ -67,6 +67,11 @@ func (c call) becomesDebtBy(by call) bool {
 // reviewCredit goes with any change that may end the task's debt to the instance.
 func (t liveTask) reviewCredit(in *instances.Instance) {
 	if in.HasQueues() {
-		t.engine.pool.ReviewCredit(in, t.tenantName())
+		t.reviewHeldBack(in)
 	}
+}
+
+// reviewHeldBack is apart so that reviewCredit is inlined.
+func (t liveTask) reviewHeldBack(in *instances.Instance) {
+	t.engine.pool.ReviewCredit(in, t.tenantName())
 }

@@ -112,7 +112,11 @@ func (in *Instance) servesAll() bool { return in.Of.Serving == 1 && !in.Listing.
 
 // TimeAt returns the time as the instance's breaker counts it.
 func (p *Pool) TimeAt(in *Instance) breaker.Time {
-	return breaker.Time{Tick: p.now.Ticks(), Call: uint64(cmp.Or(in.callTicks, p.now.Settings().GetCallTicks()))}
+	return breaker.Time{Tick: p.now.Ticks(), Call: uint64(p.callTicks(in))}
+}
+
+func (p *Pool) callTicks(in *Instance) uint32 {
+	return cmp.Or(in.callTicks, p.now.Settings().GetCallTicks())
 }
 
 // Rouse comes before any change to an instance that may be asleep.

@@ -93,4 +93,4 @@ func (p *Pool) TakesFollowUp(in *Instance, madeThisTick int) bool {
 	return madeThisTick <= p.window(in)/4
 }
 
-func (p *Pool) CallMS(in *Instance) int64 { return present.TickMS * int64(p.TimeAt(in).Call) }
+func (p *Pool) CallMS(in *Instance) int64 { return present.TickMS * int64(p.callTicks(in)) }
