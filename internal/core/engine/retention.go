@@ -7,7 +7,7 @@ import (
 )
 
 // A record's life is its own. It lasts for the retention under which it was written, in whichever cell, and
-// for no longer. But slots expire in order (see expire.go), so a copy may lie in one that outlasts it.
+// for no longer. But slots expire in order (see package records), so a copy may lie in one that outlasts it.
 
 // RetentionMS is how long a record is now kept.
 func (e *Engine) RetentionMS() int64 { return e.ages.RetentionMS() }

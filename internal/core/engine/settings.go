@@ -27,7 +27,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		e.state.Replay = &wire.Replay{} // Its run chose what to pass over by the old retention, and must be repeated.
 	}
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
-		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
+		e.ages.NoteShortening()
 	}
 	e.ages.NoteWindow(e.state.Settings.GetWindowMs())
 	if settings.WindowMs != e.state.Settings.GetWindowMs() {

@@ -27,10 +27,12 @@ func (in *Instance) IsNobody() bool { return in.ID == nobodysID }
 // A Route has a tenant's instance of each system.
 type Route []*Instance
 
+// IsWhole reports whether every system has an instance for the tenant.
 func (r Route) IsWhole() bool {
 	return !slices.ContainsFunc(r, (*Instance).IsNobody)
 }
 
+// A Directory is a pool's, or a draft of its next.
 type Directory struct {
 	// instances are in the order of their systems, and then of their names. listings has that of each.
 	instances []*Instance
@@ -42,6 +44,7 @@ type Directory struct {
 	usual  Route
 }
 
+// RouteOf returns what must not be changed.
 func (d *Directory) RouteOf(tenant string) Route {
 	if own, listed := d.listed[tenant]; listed {
 		return own

@@ -16,10 +16,12 @@ import (
 // HoldTicks is less than half of the default deadline, so a hold that is not renewed fails no task.
 const HoldTicks = 100
 
+// IsHeld is given an instance's label.
 func (p *Pool) IsHeld(system string) bool {
 	return slices.ContainsFunc(*p.holds, func(hold *wire.HoldCalls) bool { return hold.System == system })
 }
 
+// HoldCalls begins, renews or releases a hold.
 func (p *Pool) HoldCalls(hold *wire.HoldCalls) error {
 	if p.heldInstance(hold) == nil {
 		return errors.New("the cell calls no such system")

@@ -101,6 +101,7 @@ func (p *Pool) StirAll() {
 	}
 }
 
+// System returns nil if the rules call none of that name.
 func (p *Pool) System(name string) *System {
 	for _, system := range p.systems {
 		if system.Name == name {

@@ -22,6 +22,7 @@ func (p *Pool) Watch(in *Instance) {
 	p.Stir(in)
 }
 
+// PutOnProbation is for an instance that is found to be away.
 func (p *Pool) PutOnProbation(in *Instance) {
 	if in.Breaker.OnProbation() {
 		return

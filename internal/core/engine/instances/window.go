@@ -65,6 +65,7 @@ func (p *Pool) TakesResumed(in *Instance) bool {
 // reach, or been probed. Its shim may only be reconnecting.
 const ReconnectTicks = 5
 
+// MayDefer reports whether the settings let the system's calls be deferred.
 func (p *Pool) MayDefer(s *System) bool {
 	return !p.now.IsTotal() && slices.Contains(p.now.Settings().GetDeferrable(), s.Name)
 }
@@ -93,4 +94,5 @@ func (p *Pool) TakesFollowUp(in *Instance, madeThisTick int) bool {
 	return madeThisTick <= p.window(in)/4
 }
 
+// CallMS is how long a call to the instance may take.
 func (p *Pool) CallMS(in *Instance) int64 { return present.TickMS * int64(p.callTicks(in)) }
