@@ -62,4 +62,4 @@ a little cheaper to make, which pays for that. Times were not compared.
 Features were being written in the second and third meanwhile. Even with both gone, their glue would leave the engine near 10,000 lines.
 
 The walls are not whole. The engine still calls an instance's breaker, ring and stream directly, and adds to its counts, since each
-call does that. `fence.go` sets the floor of the epochs, and the queues of parked tasks are plain messages that a move and a fence edit.
+call does that. `fence.go` sets the floor of the epochs and one date of `ages`, and the queues of parked tasks are plain messages that a move and a fence edit.

@@ -161,8 +161,3 @@ func (a *Ages) Forget(cohort *wire.Cohort) {
 
 // NoteShortening comes just before the settings get a shorter retention.
 func (a *Ages) NoteShortening() { *a.shortenedAtMs, *a.formerRetentionMs = a.now.MS(), a.RetentionMS() }
-
-// PassOver follows a replay, which has left the requests that are past their retention without a record.
-func (a *Ages) PassOver() {
-	*a.passedOverMs = max(*a.passedOverMs, a.ExpiredMS()+a.SkewMS()+a.now.Settings().GetAheadMs())
-}
