@@ -30,7 +30,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		e.state.WaitingReplay = &wire.Replay{}
 	}
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
-		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
+		e.ages.NoteShortening()
 	}
 	e.ages.NoteWindow(e.state.Settings.GetWindowMs())
 	if settings.WindowMs != e.state.Settings.GetWindowMs() {

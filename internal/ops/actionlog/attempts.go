@@ -58,6 +58,8 @@ type CellSurvey struct {
 	NowUS, takenUS, expiredUS, windowUS int64
 	// FencedAt is the last position that it remembers, if it is fenced, and FencedAdmission the last admission.
 	FencedAt, FencedAdmission uint64
+	// RememberedUS is when its lost time began.
+	RememberedUS int64
 	// Witnesses are as in its first page.
 	Witnesses []onceclient.ShimWitness
 	// EndedEpoch is the latest that was over when the survey began.
@@ -171,7 +173,7 @@ func (s *Survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &CellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, EndedEpoch: page.EndedEpoch, FencedAt: page.FencedAt, FencedAdmission: page.FencedAdmission,
-			Witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), Brought: map[uint64]bool{}, Pending: map[uint64]onceclient.Unfinished{},
+			RememberedUS: page.RememberedUS, Witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), Brought: map[uint64]bool{}, Pending: map[uint64]onceclient.Unfinished{},
 			Unfinished: map[uint64]bool{}, Unplaced: map[uint64]bool{}, FirstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, NewestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.Cells[page.Cell] = cell

@@ -258,6 +258,9 @@ func (s *search) appOf(life []outside.Action) *app.Definition {
 
 // callBefore names the call that the rules made before the one with that id, or returns "".
 func (s *search) callBefore(call string) string {
+	if callid.IsOfFact(call) {
+		return ""
+	}
 	rules := s.App.At(callid.Version(call)).Rules
 	index, _ := engine.FindCall(rules, callid.Name(call))
 	return rules.Calls()[index].Follows
@@ -282,7 +285,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 		index, _ := engine.FindCall(s.App.Rules, callid.Name(line.Call))
 		return s.App.At(callid.Version(line.Call)).Rules.Rebuild(index, line.Request, 0) != nil
 	}
-	if s.unfinished[task] || slices.ContainsFunc(lines, rebuilds) {
+	if s.unfinished[task] || callid.IsOfFact(lines[0].Call) || slices.ContainsFunc(lines, rebuilds) { // Only a fact that the cell has gets here.
 		return sound
 	}
 	if sound && s.App.Recovery.Rebuilds && !s.onWord[task] {

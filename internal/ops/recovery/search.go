@@ -478,6 +478,9 @@ func (s *search) findWanted(in *wire.Instance, surveyed surveyedLog) error {
 			afterSkips = append(afterSkips, action.Call)
 		}
 		task := taskOf(action.Call)
+		if callid.IsOfFact(action.Call) && !known && !s.unfinished[task] {
+			return // No log can rebuild a fact. Its sender sends it again.
+		}
 		mayOweSinceLongAgo := s.unfinished[task] && !s.cell.IsRecent(action)
 		if (!known || surveyed.Disputed[hash] || mayOweSinceLongAgo) && !actionlog.IsHarmless(s.App, action.Call) {
 			s.noteOverridden(action.Call)

@@ -158,3 +158,6 @@ func (a *Ages) Forget(cohort *wire.Cohort) {
 		*forgottenMS = max(*forgottenMS, date.DateMs)
 	}
 }
+
+// NoteShortening comes just before the settings get a shorter retention.
+func (a *Ages) NoteShortening() { *a.shortenedAtMs, *a.formerRetentionMs = a.now.MS(), a.RetentionMS() }

@@ -53,7 +53,7 @@ func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(te
 	if !tenants.AllBut {
 		tenants.Names = slices.DeleteFunc(tenants.Names, func(tenant string) bool { return !mayOwn(tenant) })
 	}
-	fence := &wire.Fence{Position: s.Fence.Position, Admission: s.Fence.Admission}
+	fence := &wire.Fence{Position: s.Fence.Position, Admission: s.Fence.Admission, RememberedMs: s.Fence.RememberedMs}
 	if earlier := s.WaitingFence; earlier != nil {
 		fence = proto.CloneOf(earlier)
 		for _, said := range fence.Testimonies {
