@@ -134,6 +134,7 @@ func TestAWardReportsItsMovementsAndReadsTheLedger(t *testing.T) {
 		t.Errorf("the orders are %s", listed.body)
 	}
 	d.ask("GET "+ledgerRoute, taken, "", 200)
+	wantAnswer(t, c.caller.send("a1", http.MethodGet, "/v1/hospitals/h900/ledger?after=", nil), 200, "vend~m")
 	ward, err := load.Connect(c.deployment, 1)
 	must(t, err)
 	defer ward.Close()

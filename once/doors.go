@@ -20,7 +20,7 @@ import (
 // would change is not sent: the client gets 503, and the replica logs an error.
 //
 // Name the query's parameters that answer reads. A request with any other, or with one of them
-// twice or empty, gets 400.
+// twice or empty, gets 400. Only a cursor named "after" may be empty.
 //
 // Name the path's wildcards with the application's [Words], such as {tenant}, {subject}
 // and {task_id}, and the trail will say what a refused request was about. A [Docket]'s

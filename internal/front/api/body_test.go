@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/doors"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // An acceptor is a replica that takes every command, and counts them.
@@ -40,6 +41,14 @@ func (a *acceptor) Vouch(string, replica.Word) error {
 // newDoor returns a door with no replica behind it, and a token that allows everything.
 func newDoor(t *testing.T) (door http.Handler, token string) { return doorOf(t, &refuser{}) }
 
+// deployed lets the application open its own routes.
+type deployed struct {
+	Node
+	deployment *config.Deployment
+}
+
+func (d deployed) Deployment() *config.Deployment { return d.deployment }
+
 func doorOf(t *testing.T, node Node) (door http.Handler, token string) {
 	dir := t.TempDir()
 	if err := access.Init(pharmacy.Definition, dir); err != nil {
@@ -53,7 +62,8 @@ func doorOf(t *testing.T, node Node) (door http.Handler, token string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, node, keeper)
+	deployment := &config.Deployment{App: doors.App().Definition(), Sections: &settings.Tables{}}
+	h, err := host.New(deployment, config.Replica{}, deployed{node, deployment}, keeper)
 	if err != nil {
 		t.Fatal(err)
 	}
