@@ -298,3 +298,50 @@ func TestAPageHasNoRecordAheadOfItsEvent(t *testing.T) {
 	}
 	r.want(t, b, 1)
 }
+
+// tellOfNeighbour fills a slot with another tenant's event.
+func tellOfNeighbour(t *testing.T, c *et.Cell) {
+	t.Helper()
+	order, before := c.Order("n1", "bob", "snakeoil"), c.NewsMark()
+	order.Hospital = "h2"
+	c.Offer(order)
+	for c.NewsMark() == before {
+		c.Tick(time.Minute) // Until its deadline.
+	}
+}
+
+func TestACursorThatBeganElsewhereOutlivesANeighboursEventsAtHome(t *testing.T) {
+	a, b := twoCells(t)
+	r := &eventReader{}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	tellOfNeighbour(t, a)
+	move(t, a, b)
+	for range et.Retention/time.Hour + 24 {
+		a.Tick(time.Hour)
+		b.Tick(time.Hour)
+	}
+	r.want(t, b, 9)
+	move(t, b, a)
+	r.want(t, a, 9)
+}
+
+func TestACursorBetweenTwoCopiesOutlivesANeighboursEventBetweenThem(t *testing.T) {
+	a, b := twoCells(t)
+	r := &eventReader{}
+	pass := func(hours time.Duration) {
+		for range hours {
+			a.Tick(time.Hour)
+			b.Tick(time.Hour)
+		}
+	}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	tellOfNeighbour(t, a)
+	pass(36)
+	a.Dispense(a.Order("o2", "bob", "saline"))
+	move(t, a, b)
+	r.want(t, b, 1, "o1 effect")
+	pass(et.Retention/time.Hour - 12)
+	move(t, b, a)
+	new(eventReader).want(t, a, 9, "o2 effect")
+	r.want(t, a, 9, "o2 effect")
+}
