@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/tenants"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -30,8 +31,8 @@ func (e *Engine) TenancyOf(tenant string) []byte {
 
 func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
-		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(), Horizon: e.toldHorizon(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
-		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
+		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.roll.IsHearingShims(), Horizon: e.horizon.Told(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
+		DisksFull: e.state.DisksFull, Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
 	})
 }
 
@@ -75,5 +76,15 @@ func (e *Engine) Owner(tenant string) string { return e.homes.Owner(tenant) }
 // shims would know if it had forgotten one.
 func (e *Engine) HeedsOtherCells() bool { return len(e.homes.All()) > 0 || e.state.Incarnation > 0 }
 
-// OtherCells is the witness of a roll call that stands for all the cells which tenants can move to.
-const OtherCells = "the other cells"
+// servesLoad is Serves, mostly with no search of the placement.
+func (e *Engine) servesLoad(tenant *tenants.Load) Refusal {
+	if tenant.IsNative && e.Halt() == "" && e.homes.Tenancy(tenant.Name) == nil {
+		return Accepted
+	}
+	return e.Serves(tenant.Name)
+}
+
+// isNative reports whether the founding placement gives the tenant to this cell.
+func (e *Engine) isNative(tenant string) bool {
+	return e.homes.Founding() != nil && e.homes.Founding().Cell(tenant) == e.cell
+}
