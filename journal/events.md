@@ -76,7 +76,7 @@ Three thoughts were wrong, and were dropped before they were built:
 
 - *A cursor's slot in a cell's log can say where to seek there.* A reader who began elsewhere takes what is gone there as had, and would have jumped over older copies that this cell still keeps. The place to seek is kept apart, and only its own log uses it.
 - *A cursor that is ahead of the cell proves a restore.* A frozen source still serves readers after its last page. To be ahead is harmless, since later events have later slots.
-- *A stay's events end where the tenant left.* That is after the last page too, so every returning reader would have had 410. A run ends at its last event.
+- *A stay's events end where the tenant left.* That is after the last page too, so every returning reader would have had 410. A run ends at its last event. A tenant's first did not, which was [N2790](bugs/N2790-cursor-refused-for-a-neighbours-slots.md).
 
 **What a restore costs.** The restored cell's events have a new name. So the next move between it and a cell that has them under the old one repeats them. If some have expired by then, a reader gets one 410, even if the hospital was elsewhere during the restore.
 A cursor grows by about 17 characters for each log. Events that a replay rebuilds come in the order of their positions, since the action logs have no better one.

@@ -300,21 +300,19 @@ func TestAPageHasNoRecordAheadOfItsEvent(t *testing.T) {
 }
 
 // tellOfNeighbour fills a slot with another tenant's event.
-func tellOfNeighbour(t *testing.T, c *et.Cell) {
-	t.Helper()
-	order, before := c.Order("n1", "bob", "snakeoil"), c.NewsMark()
+func tellOfNeighbour(c *et.Cell) {
+	order := c.Order("n1", "bob", "snakeoil")
 	order.Hospital = "h2"
-	c.Offer(order)
-	for c.NewsMark() == before {
-		c.Tick(time.Minute) // Until its deadline.
-	}
+	admission := c.Offer(order).Admission
+	c.WantSent("formulary", "n1")
+	c.ReplyTo(fmt.Sprintf("%s:%d:h2:n1:formulary:1", c.Cell(), admission), et.Unlisted)
 }
 
 func TestACursorThatBeganElsewhereOutlivesANeighboursEventsAtHome(t *testing.T) {
 	a, b := twoCells(t)
 	r := &eventReader{}
 	a.Dispense(a.Order("o1", "ann", "saline"))
-	tellOfNeighbour(t, a)
+	tellOfNeighbour(a)
 	move(t, a, b)
 	for range et.Retention/time.Hour + 24 {
 		a.Tick(time.Hour)
@@ -335,7 +333,7 @@ func TestACursorBetweenTwoCopiesOutlivesANeighboursEventBetweenThem(t *testing.T
 		}
 	}
 	a.Dispense(a.Order("o1", "ann", "saline"))
-	tellOfNeighbour(t, a)
+	tellOfNeighbour(a)
 	pass(36)
 	a.Dispense(a.Order("o2", "bob", "saline"))
 	move(t, a, b)

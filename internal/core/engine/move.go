@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/transfer"
@@ -113,7 +112,7 @@ func (w work) Place(tenant string) uint64 {
 	return w.e.state.LastPosition
 }
 
-func (w work) Listed(native *wire.Tenancy) { events.BeginRuns(native, w.e.table.Entries.Last()) }
+func (w work) Listed(native *wire.Tenancy) { w.e.events.BeginRuns(native, &w.e.table.Entries.Reader) }
 
 func (w work) Left(tenant string) {
 	w.e.incidents.HandOver(tenant)

@@ -105,10 +105,11 @@ func (l *Log) lodge(tenant string, value []byte, atMS int64) (slot uint64) {
 	return l.shelf.Lodge(tenant, value, max(l.now.MS(), atMS), ondisk.EraMS(l.now.Settings()))
 }
 
-// BeginRuns is for a tenant that gets its Tenancy in the cell where it began. Any slot so far may have an event of it.
-func BeginRuns(tenant *wire.Tenancy, lastSlot uint64) {
-	feed := feedOf(tenant)
-	feed.Runs = append(feed.Runs, &wire.EventRun{Through: lastSlot})
+// BeginRuns is for a tenant that gets its Tenancy in the cell where it began. Its run ends at a slot
+// that a page names, as an event's or as gone, since a reader in another cell can learn of no other.
+func (l *Log) BeginRuns(tenant *wire.Tenancy, entries *archive.Reader) {
+	feed, last := feedOf(tenant), max(entries.LastInGroup(tenant.Home.Tenant), l.eras.ExpiredLodger)
+	feed.Runs = append(feed.Runs, &wire.EventRun{Through: last})
 }
 
 func feedOf(tenant *wire.Tenancy) *wire.Feed {

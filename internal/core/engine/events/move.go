@@ -26,11 +26,11 @@ func slotIn(log uint64, at *wire.LogSlot) uint64 {
 
 // Fill adds the events to a BlankPage. The log must be of its moment.
 func Fill(log *archive.Reader, tenant string, page *wire.EventPage) error {
-	through, atEnd, err := walk(log, tenant, page.Log, page.After, func(event *wire.TenantEvent) bool {
+	through, next, err := walk(log, tenant, page.Log, page.After, func(event *wire.TenantEvent) bool {
 		page.List = append(page.List, event)
 		return true
 	})
-	page.Through, page.More = through, !atEnd
+	page.Through, page.More = through, next != nil
 	return err
 }
 

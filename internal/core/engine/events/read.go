@@ -34,7 +34,8 @@ func Read(log *archive.Reader, s Standing, after *Cursor, limit int, wanted func
 		return page, err
 	}
 	c := &page.Next
-	c.passed, page.CaughtUp, err = walk(log, s.Tenant, s.Log, c.passed, func(event *wire.TenantEvent) bool {
+	var next *wire.LogSlot
+	c.passed, next, err = walk(log, s.Tenant, s.Log, c.passed, func(event *wire.TenantEvent) bool {
 		if len(page.Events) == limit {
 			return false
 		}
@@ -45,6 +46,10 @@ func Read(log *archive.Reader, s Standing, after *Cursor, limit int, wanted func
 		return true
 	})
 	c.had.raise(s.Log, c.passed)
+	if next.GetSlot() > 0 { // The slots before it are other tenants', which its own cell may count as gone.
+		c.had.raise(next.Log, next.Slot-1)
+	}
+	page.CaughtUp = next == nil && err == nil
 	return page, err
 }
 
@@ -71,21 +76,21 @@ func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
 }
 
 // walk offers a page's worth of the tenant's events after a slot of the log with that name, each with its origin,
-// until one is not taken. It returns the last slot that it has passed.
-func walk(log *archive.Reader, tenant string, name, after uint64, take func(*wire.TenantEvent) bool) (passed uint64, atEnd bool, _ error) {
+// until one is not taken. It returns the last slot that it has passed, and the origin of the next event if there is one.
+func walk(log *archive.Reader, tenant string, name, after uint64, take func(*wire.TenantEvent) bool) (passed uint64, next *wire.LogSlot, _ error) {
 	items, bytes := 0, 0
 	for item := range log.InGroup(tenant, after) {
 		event := &wire.TenantEvent{}
 		if err := event.UnmarshalVT(item.Value); err != nil {
-			return after, false, fmt.Errorf("decoding an event: %w", err)
+			return after, nil, fmt.Errorf("decoding an event: %w", err)
 		}
 		if event.Origin == nil {
 			event.Origin = &wire.LogSlot{Log: name, Slot: item.Slot}
 		}
 		if items == maxPageItems || bytes >= maxPageBytes || !take(event) {
-			return item.Slot - 1, false, nil
+			return item.Slot - 1, event.Origin, nil
 		}
 		items, bytes = items+1, bytes+len(item.Value)
 	}
-	return log.Last(), true, nil
+	return log.Last(), nil, nil
 }
