@@ -273,6 +273,15 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.FoundingNonce != that.FoundingNonce {
 		return false
 	}
+	if len(this.TenantsWithSubjects) != len(that.TenantsWithSubjects) {
+		return false
+	}
+	for i, vx := range this.TenantsWithSubjects {
+		vy := that.TenantsWithSubjects[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
@@ -1090,6 +1099,18 @@ func (this *Task) EqualVT(that *Task) bool {
 	if !this.NameEntry.EqualVT(that.NameEntry) {
 		return false
 	}
+	if !this.Subject.EqualVT(that.Subject) {
+		return false
+	}
+	if len(this.Raised) != len(that.Raised) {
+		return false
+	}
+	for i, vx := range this.Raised {
+		vy := that.Raised[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -1867,6 +1888,17 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.TenantsWithSubjects) > 0 {
+		for iNdEx := len(m.TenantsWithSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantsWithSubjects[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TenantsWithSubjects)*8))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.FoundingNonce != 0 {
 		i -= 8
@@ -3363,6 +3395,29 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.Raised) > 0 {
+		for iNdEx := len(m.Raised) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Raised[iNdEx])
+			copy(dAtA[i:], m.Raised[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Raised[iNdEx])))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.Subject != nil {
+		size, err := m.Subject.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.NameEntry != nil {
 		size, err := m.NameEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -5316,6 +5371,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.FoundingNonce != 0 {
 		n += 10
 	}
+	if len(m.TenantsWithSubjects) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TenantsWithSubjects)*8)) + len(m.TenantsWithSubjects)*8
+	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
@@ -6029,6 +6087,16 @@ func (m *Task) SizeVT() (n int) {
 	if m.NameEntry != nil {
 		l = m.NameEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Subject != nil {
+		l = m.Subject.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Raised) > 0 {
+		for _, s := range m.Raised {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -8057,6 +8125,58 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 570:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TenantsWithSubjects) == 0 {
+					m.TenantsWithSubjects = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantsWithSubjects", wireType)
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
@@ -12713,6 +12833,74 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			if err := m.NameEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Raised = append(m.Raised, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {
@@ -17894,6 +18082,78 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.NameEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Raised = append(m.Raised, stringValue)
 			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {

@@ -46,7 +46,7 @@ func (g gate) describe() string {
 var noGate = []gate{{}}
 
 // gatesOf returns one for each standing that the order may have met.
-func (h *hospital) gatesOf(o *order) (gates []gate) {
+func (h *hospital) gatesOf(o *order, ids kin) (gates []gate) {
 	if o.fields.Prescription == "" {
 		return noGate
 	}
@@ -60,7 +60,7 @@ func (h *hospital) gatesOf(o *order) (gates []gate) {
 			h.found.add(Serial, "misplaced_change", "its prescription's changes claim places around it that real time rules out", o)
 		}
 		for _, s := range standings {
-			if g := l.gateOf(o, s); !slices.Contains(gates, g) {
+			if g := l.gateOf(o, s, ids, h.discharged(l, period{o.sentUS, o.endedUS})); !slices.Contains(gates, g) {
 				gates = append(gates, g)
 			}
 		}
@@ -92,14 +92,14 @@ func (p *prescription) viewAt(o *order) *view {
 	return last
 }
 
-func (p *life) gateOf(o *order, s standing) gate {
+func (p *life) gateOf(o *order, s standing, ids kin, discharged certainty) gate {
 	terms := s.terms
-	if terms == nil || s.status != active || terms.Patient != o.fields.Patient || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
+	if terms == nil || s.status != active || ids[terms.Patient] == no || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
 		return gate{unprescribed: yes}
 	}
 	g := gate{early: time.Duration(terms.EarlyS) * time.Second}
 	startUS := parseTime(terms.Start).Add(time.Microsecond - 1).UnixMicro()
-	g.unprescribed = yes - o.admitted.liesIn(period{startUS, parseTime(terms.End).UnixMicro()})
+	g.unprescribed = max(yes-o.admitted.liesIn(period{startUS, parseTime(terms.End).UnixMicro()}), yes-ids[terms.Patient], discharged)
 
 	gapUS := int64(terms.EveryS-terms.EarlyS) * 1e6
 	var released [yes + 1]int
@@ -107,9 +107,9 @@ func (p *life) gateOf(o *order, s standing) gate {
 		if dose == o {
 			continue
 		}
-		counts := min(precedes(dose, o), p.counts(dose))
+		counts, from := min(precedes(dose, o), p.counts(dose), dose.remains(before(o))), dose.countsFrom()
 		released[counts]++
-		if apart := (period{o.admitted.fromUS - dose.admitted.toUS, o.admitted.toUS - dose.admitted.fromUS}); gapUS > 0 {
+		if apart := (period{o.admitted.fromUS - from.toUS, o.admitted.toUS - from.fromUS}); gapUS > 0 {
 			g.tooSoon = max(g.tooSoon, min(counts, apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
 		}
 	}

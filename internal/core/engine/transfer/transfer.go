@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -261,6 +262,7 @@ type Copier struct {
 	Table     *table.Table
 	Histories *shelf.Shelf
 	Dockets   docket.Store
+	Subjects  *subjects.Store
 	Homes     *homes.Homes
 	Incidents *incidents.Ledger
 	Ages      *ages.Ages
