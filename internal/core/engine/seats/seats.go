@@ -74,7 +74,6 @@ func (c Chart) Reclaim(position uint64) bool {
 	return true
 }
 
-
 // End is given the last position that the cell skips as its fence is lifted.
 func (c Chart) End(skippedTo uint64) {
 	c.passOver(skippedTo)
