@@ -50,4 +50,4 @@ One of the next 100 found an order waiting behind another patient id's bad reply
 
 - A second removal that names the same order is a dose of its own. The cabinet has opened twice.
 - The formulary's request has `kind` too.
-- A vendor's mapping that lacks `{kind}` is not refused, since every mapping of today lacks it. Such a register takes a return for a release.
+- A vendor's mapping that lacks `{kind}` still serves orders, since every mapping of today lacks it. Its hospitals' movements are refused: see [N2800](bugs/N2800-mapping-drops-a-movements-kind.md).

@@ -21,6 +21,8 @@ type jsonField struct {
 	optional bool
 	// quoted says that it is tagged "string", so its JSON is written inside a string.
 	quoted bool
+	// marksFact says that it is tagged once:"fact".
+	marksFact bool
 }
 
 func fieldsOf(object reflect.Type) (fields []jsonField) {
@@ -45,7 +47,7 @@ func fieldsOf(object reflect.Type) (fields []jsonField) {
 		optional := field.Type.Kind() == reflect.Pointer || slices.Contains(tag[1:], "omitempty") || slices.Contains(tag[1:], "omitzero")
 		// encoding/json ignores the tag on all but a bool, a number or a string.
 		quoted := slices.Contains(tag[1:], "string") && (inner.Kind() <= reflect.Float64 || inner.Kind() == reflect.String)
-		fields = append(fields, jsonField{tag[0], field.Type, field.Index, optional, quoted})
+		fields = append(fields, jsonField{tag[0], field.Type, field.Index, optional, quoted, field.Tag.Get("once") == "fact"})
 	}
 	return fields
 }

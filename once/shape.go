@@ -14,6 +14,9 @@ func (c *Call[Q, A]) shape() app.CallShape {
 	shape := app.CallShape{Request: writtenFields(new(Q))}
 	if request := reflect.TypeFor[Q](); request.Kind() == reflect.Struct {
 		for _, field := range fieldsOf(request) {
+			if field.marksFact {
+				shape.FactMarks = append(shape.FactMarks, field.name)
+			}
 			if !slices.ContainsFunc(shape.Request, func(f app.Field) bool { return f.Name == field.name }) {
 				shape.Request = append(shape.Request, app.Field{Name: field.name, Type: field.kind, Required: !field.optional && !isA[jsonAppender](new(Q))})
 			}

@@ -40,12 +40,12 @@ type (
 		orderName
 		patient, drug string
 		amountCents   int64
-		Kind          string `json:"kind,omitempty"`
+		Kind          string `json:"kind,omitempty" once:"fact"`
 	}
 	registration struct {
 		item
 		remaining int64
-		Kind      string `json:"kind,omitempty"`
+		Kind      string `json:"kind,omitempty" once:"fact"`
 	}
 )
 

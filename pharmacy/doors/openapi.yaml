@@ -1909,7 +1909,7 @@ components:
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
             unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. disk_full: fewer than three replicas have room to spare. A 422 has too_early if ordered_at is too far ahead,
-            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
+            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system, or one's mapping does not send a movement's kind:
             a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
           enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, disk_full, too_early, too_old, unserved, already_closed]
         order: {$ref: "#/components/schemas/Record"}

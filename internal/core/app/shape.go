@@ -3,7 +3,11 @@ package app
 import "reflect"
 
 // CallShape has the fields of a call's request and of its reply. A mapping is checked against it.
-type CallShape struct{ Request, Reply []Field }
+type CallShape struct {
+	Request, Reply []Field
+	// FactMarks names the fields of the request without which a system would take a fact for another task.
+	FactMarks []string
+}
 
 // Field is one member of a JSON object.
 type Field struct {

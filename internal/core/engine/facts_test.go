@@ -207,3 +207,26 @@ func prescribedTwice(t *testing.T, c *et.Cell) pharmacy.Order {
 	prescribe(t, c)
 	return prescribed(c, "o1", 2)
 }
+
+func TestANewMovementIsRefusedWhileASystemCannotBeToldItsKind(t *testing.T) {
+	c := et.New(t)
+	earlier, later := movementOf(c, "t1", pharmacy.Taken, 1, ""), movementOf(c, "t2", pharmacy.Taken, 1, "")
+	wantMoved(t, c, earlier, et.Free, "new_dose")
+	c.Close("register")
+	number := c.Epoch("register").Number + 1
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+		System: "register", Number: number, Nonce: number, Abilities: &wire.Abilities{UnsentMark: "kind"},
+	}}})
+	if refusal := offerMovement(t, c, later); refusal != engine.Unserved {
+		t.Errorf("a new one met refusal %d", refusal)
+	}
+	if refusal := offerMovement(t, c, earlier); refusal != engine.Accepted {
+		t.Errorf("a resend met refusal %d", refusal)
+	}
+	c.Dispense(orderOf(c, "o1", "ann", 1))
+	if c.Close("register"); offerMovement(t, c, later) != engine.Unserved {
+		t.Error("the shim's word was forgotten with its epoch")
+	}
+	c.Open("register", et.Settle)
+	wantMoved(t, c, later, et.Free, "new_dose")
+}

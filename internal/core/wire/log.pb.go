@@ -2274,7 +2274,9 @@ type Abilities struct {
 	// It names its database, when it is asked to settle an id that begins with "store:".
 	Store bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	// Its responses name their calls, since they may cross. So one to a follow-up may come in place of the call's own.
-	Echoes        bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	Echoes bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	// A field that marks a fact's request, and that its mapping leaves out. No new fact is then admitted.
+	UnsentMark    string `protobuf:"bytes,2800,opt,name=unsent_mark,json=unsentMark,proto3" json:"unsent_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2349,6 +2351,13 @@ func (x *Abilities) GetEchoes() bool {
 		return x.Echoes
 	}
 	return false
+}
+
+func (x *Abilities) GetUnsentMark() string {
+	if x != nil {
+		return x.UnsentMark
+	}
+	return ""
 }
 
 type CloseEpoch struct {
@@ -3060,7 +3069,7 @@ const file_log_proto_rawDesc = "" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
 	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xad\x01\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xcf\x01\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +
@@ -3069,7 +3078,9 @@ const file_log_proto_rawDesc = "" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
 	"\awording\x18\x04 \x01(\x06R\awording\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\bR\x05store\x12\x16\n" +
-	"\x06echoes\x18n \x01(\bR\x06echoes\"\x96\x02\n" +
+	"\x06echoes\x18n \x01(\bR\x06echoes\x12 \n" +
+	"\vunsent_mark\x18\xf0\x15 \x01(\tR\n" +
+	"unsentMark\"\x96\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +

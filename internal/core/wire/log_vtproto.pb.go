@@ -1441,6 +1441,9 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Echoes != that.Echoes {
 		return false
 	}
+	if this.UnsentMark != that.UnsentMark {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3736,6 +3739,17 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnsentMark) > 0 {
+		i -= len(m.UnsentMark)
+		copy(dAtA[i:], m.UnsentMark)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnsentMark)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Echoes {
 		i--
 		if m.Echoes {
@@ -5288,6 +5302,10 @@ func (m *Abilities) SizeVT() (n int) {
 	}
 	if m.Echoes {
 		n += 3
+	}
+	l = len(m.UnsentMark)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10619,6 +10637,38 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Echoes = bool(v != 0)
+		case 2800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentMark", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsentMark = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,8 +102,10 @@ func (a *api) explain(err error) problem {
 	if errors.Is(err, service.ErrAlreadyClosed) {
 		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}
 	}
-	if errors.Is(err, service.ErrTooOld) { // It has other words after a restore.
-		return problem{Status: statuses[service.ErrTooOld], Detail: err.Error(), Cause: causes[service.ErrTooOld]}
+	for _, known := range [...]error{service.ErrTooOld, service.ErrUnserved} { // These have other words after a restore, or for a fact.
+		if errors.Is(err, known) {
+			return problem{Status: statuses[known], Detail: err.Error(), Cause: causes[known]}
+		}
 	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {

@@ -62,7 +62,7 @@ func (c *Connector) Abilities() *wire.Abilities {
 	abilities := &wire.Abilities{Repeatable: c.System.Repeatable, Store: c.System.HasStore()}
 	if c.API != nil {
 		abilities.Lookups, abilities.KeyKeptMs = c.API.Lookups(), c.API.KeyKept.Milliseconds()
-		abilities.Echoes = c.API.Echoes()
+		abilities.Echoes, abilities.UnsentMark = c.API.Echoes(), c.API.UnsentMark
 		// A server at another address may never have seen the key.
 		abilities.Wording = xxhash.Sum64String(c.System.Address + " " + c.System.Host() + " " + c.API.Wording)
 	}

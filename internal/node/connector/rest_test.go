@@ -193,3 +193,35 @@ func TestAFollowUpsRetryAfterHoldsBackOnlyThatCallsNext(t *testing.T) {
 		}
 	})
 }
+
+func TestAMovementIsNeverSentWithoutItsKind(t *testing.T) {
+	const table = "unshared = true\n[call.billing]\nmethod = \"POST\"\npath = \"/charges\"\nbody = {id = \"{call}\"%s}\nreply = [{status = [200], fields = {ref = \"/id\"%s}}]"
+	credit := &batch.Vote{Call: "a:1:h1:r1~m:billing:1", Request: []byte(`{"patient":"p1","amount_cents":-5,"kind":"returned"}`)}
+	for _, c := range []struct{ inBody, inReply, mark, want string }{
+		{"", "", "kind", "no answer [" + credit.Call + "]"},
+		{"", `}, when = {"/kind" = "{kind}"`, "kind", "no answer [" + credit.Call + "]"},
+		{`, kind = "{kind}"`, "", "", credit.Call + ` {"ref":"7"}`},
+	} {
+		requests := make(chan string, 2)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			request, _ := httputil.DumpRequest(r, true)
+			requests <- string(request)
+			fmt.Fprint(w, `{"id":7}`)
+		}))
+		defer server.Close()
+		connector := mapped(t, server.Listener.Addr().String(), fmt.Sprintf(table, c.inBody, c.inReply))
+		if mark := connector.Abilities().UnsentMark; mark != c.mark {
+			t.Errorf("%+v: the cell is told that it lacks %q", c, mark)
+		}
+		connection, err := connector.Dial(t.Context())
+		must(t, err)
+		defer connection.Close()
+		connection.Send([]*batch.Vote{credit})
+		if wantReceived(t, connection, c.want); c.mark == "" && !strings.Contains(<-requests, `"kind":"returned"`) || len(requests) > 0 {
+			t.Errorf("%+v: the vendor was sent no kind", c)
+		}
+		if _, err := connector.API.Request(billVote("p1")); err != nil {
+			t.Errorf("%+v: an order's bill can't be worded: %v", c, err)
+		}
+	}
+}

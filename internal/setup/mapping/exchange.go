@@ -27,6 +27,11 @@ func (m *Mapping) Request(vote *batch.Vote) (*http.Request, error) {
 		return nil, errors.New("the request is not JSON")
 	}
 	s := scope{call: vote.Call, request: gjson.ParseBytes(vote.Request)}
+	for _, mark := range x.unsentMarks {
+		if value, _ := s.field(mark); value.Exists() {
+			return nil, fmt.Errorf("it does not send {%s}, so the system would take the call for another kind", mark)
+		}
+	}
 	target, err := s.target(x.path)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type Mapping struct {
 	Wording string
 	// Warnings are about what is allowed, and may hinder a call or a restore.
 	Warnings []string
+	// UnsentMark, unless empty, is a field that marks a fact's request, and that one of the calls leaves out.
+	UnsentMark string
 
 	keyHeader string
 	headers   map[string]template
@@ -57,6 +59,8 @@ type exchange struct {
 	body         any
 	notPerformed []int
 	replies      []reply
+	// unsentMarks has the fields that mark a fact's request, and that this leaves out.
+	unsentMarks []string
 	// byTask marks a lookup that goes by its task's id. acrossTenants is its fault if it names no tenant either,
 	// and acrossSystems what to say if it could find another system's call.
 	byTask                       bool

@@ -35,6 +35,7 @@ func (r *reader) readCall(table setting, index int) {
 	}
 	table.get("method").text()
 	call := c.readRequest(table)
+	call.unsentMarks = c.unnamed(c.shape.FactMarks)
 	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
 	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
 	c.readReplies(table, call)
@@ -49,6 +50,9 @@ func (r *reader) readCall(table setting, index int) {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
+	if len(call.unsentMarks) > 0 {
+		r.UnsentMark = call.unsentMarks[0]
+	}
 	if lookup != nil {
 		r.lookups[name] = lookup
 	}

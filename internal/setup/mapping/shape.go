@@ -97,11 +97,16 @@ func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
 			needed = append(needed, name)
 		}
 	}
-	unsent := slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(c.named, name) })
+	unsent := c.unnamed(needed)
 	if len(unsent) == 0 {
 		return nil
 	}
 	return []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
+}
+
+// unnamed returns those of the fields that no template so far has named.
+func (c *callReader) unnamed(fields []string) []string {
+	return slices.DeleteFunc(slices.Clone(fields), func(name string) bool { return slices.Contains(c.named, name) })
 }
 
 // whatMayBeMissing warns of each optional field without which the call can't be worded.

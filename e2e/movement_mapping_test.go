@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func TestAMappingWithNoKindServesOrdersAndItsMovementsAreRefusedUntilItIsMended(t *testing.T) {
+	bills := make(chan string, 9)
+	vendor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bills <- string(body)
+		fmt.Fprint(w, `{}`)
+	}))
+	t.Cleanup(vendor.Close)
+	mapping := filepath.Join(t.TempDir(), "billing.toml")
+	mapWith := func(more string) {
+		must(t, os.WriteFile(mapping, fmt.Appendf(nil, `unshared = true
+[call.billing]
+method = "POST"
+path = "/charges/{call}"
+body = {cents = "{amount_cents}"%s}
+reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
+	}
+	mapWith("")
+	c := startCell(t, func(d *config.Deployment) {
+		billing := &d.Systems[slices.IndexFunc(d.Systems, func(s config.System) bool { return s.Name == "billing" })]
+		*billing = config.System{Name: "billing", Shims: billing.Shims, Address: vendor.Listener.Addr().String(), Protocol: config.ProtocolREST, Mapping: mapping}
+	})
+	wantAnswer(t, c.caller.place("a1", newOrder("o1", "ann", "d0001", 1)), http.StatusOK, "dispensed")
+	back := newOrder("r1", "ann", "d0001", 1)
+	wantAnswer(t, c.report("a2", "returned", back, "o1"), http.StatusUnprocessableEntity, "unserved", "billing does not send {kind}")
+	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
+
+	mapWith(`, kind = "{kind}"`)
+	c.restart("shim-billing")
+	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
+	wantAnswer(t, c.report("a5", "returned", back, "o1"), http.StatusOK, "recorded", "came_off")
+	var got string
+	for len(bills) > 0 {
+		got += strings.TrimSpace(<-bills)
+	}
+	if got != `{"cents":101}{"cents":202}{"cents":303}{"cents":-101,"kind":"returned"}` {
+		t.Errorf("billing got %s", got)
+	}
+}
