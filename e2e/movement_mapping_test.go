@@ -42,6 +42,7 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
 
 	mapWith(`, kind = "{kind}"`)
+	must(t, c.Kill("shim-billing"))
 	c.restart("shim-billing")
 	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
 	wantAnswer(t, c.report("a5", "returned", back, "o1"), http.StatusOK, "recorded", "came_off")
