@@ -60,14 +60,31 @@ func (b *budget) earn(answers int) {
 // holdsBack reports whether the tenant's new tasks must wait behind its overdue ones.
 func (b *budget) holdsBack(tenant string) bool { return b.queue.hasOverdue(line{tenant: tenant}) }
 
+// join has w called, on another goroutine, when it may make an extra attempt or closed has ended.
+func (b *budget) join(closed context.Context, w *waiter) {
+	if b.queue.join(w) {
+		go b.giveTurns(closed)
+	}
+}
+
+func (b *budget) giveTurns(closed context.Context) {
+	for w := b.queue.next(nil); w != nil; w = b.queue.next(w) {
+		if !b.spend() && closed.Err() == nil {
+			time.Sleep(trickleGap)
+		}
+		w.call()
+	}
+}
+
 // wait returns when an extra attempt may be made, or ctx or closed has ended.
 func (b *budget) wait(ctx, closed context.Context, own line, t ticket) error {
-	if err := b.queue.enter(ctx, own, t); err != nil {
-		return err
-	}
-	defer b.queue.leave(own)
-	if !b.spend() && closed.Err() == nil {
-		time.Sleep(trickleGap)
+	called := make(chan struct{})
+	w := &waiter{own, t, func() { close(called) }}
+	b.join(closed, w)
+	select {
+	case <-called:
+	case <-ctx.Done():
+		b.queue.withdraw(w)
 	}
 	return ctx.Err()
 }

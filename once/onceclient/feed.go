@@ -42,11 +42,12 @@ type Receiver[T any] struct {
 }
 
 // A Feed is [Submit] for tens of thousands of tasks a second. It steers and resends them in the same way, but
-// tasks share their writes, and one gets a goroutine only if it must pause. It is safe for use by many goroutines.
+// tasks share their writes, and need no goroutine to wait or to be resent. It is safe for use by many goroutines.
 type Feed[T any] struct {
 	client   *Client
 	ctx      context.Context
 	receiver Receiver[T]
+	alarms   *alarms
 	// open counts the tasks that have not ended.
 	open atomic.Int64
 
@@ -60,7 +61,7 @@ type Feed[T any] struct {
 
 // NewFeed returns a feed whose tasks are given up on when ctx ends.
 func NewFeed[T any](ctx context.Context, c *Client, receiver Receiver[T]) *Feed[T] {
-	return &Feed[T]{client: c, ctx: ctx, receiver: receiver, generation: new(sync.WaitGroup)}
+	return &Feed[T]{client: c, ctx: ctx, receiver: receiver, alarms: newAlarms(ctx, c.closed), generation: new(sync.WaitGroup)}
 }
 
 // Add never blocks. The task may not be sent until the next Flush.

@@ -2,7 +2,6 @@ package onceclient
 
 import (
 	"container/list"
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,9 +44,9 @@ func (t ticket) overdue() bool { return time.Since(t.issued) > overdueAfter }
 // no other. But while any request is overdue, every second turn goes to the oldest of all.
 type queue struct {
 	mu sync.Mutex
-	// taken says that a request is at the front, and byAge that it got there for being the oldest.
-	taken, byAge bool
-	all          waiters
+	// busy says that turns are being given, and byAge that the latest went to a request for being the oldest.
+	busy, byAge bool
+	all         waiters
 	// rota has the *waiters of each line that has any, in the order of their turns.
 	rota  list.List
 	lines map[line]*list.Element
@@ -59,39 +58,26 @@ type waiters = btree.Map[uint64, *waiter]
 type waiter struct {
 	line
 	ticket
-	called chan struct{}
+	// call says that its turn has come. It must not block.
+	call func()
 }
 
-// enter returns once the request is at the front, which it must then leave, or with ctx's error.
-func (q *queue) enter(ctx context.Context, own line, t ticket) error {
-	w := &waiter{own, t, make(chan struct{})}
+// join reports whether the queue was idle. The caller must then see that next is called until it returns nil.
+func (q *queue) join(w *waiter) (wasIdle bool) {
 	q.mu.Lock()
-	if q.add(w); !q.taken {
-		q.callNext()
-	}
-	q.mu.Unlock()
-	select {
-	case <-w.called:
-		return nil
-	case <-ctx.Done():
-	}
+	defer q.mu.Unlock()
+	q.add(w)
+	wasIdle, q.busy = !q.busy, true
+	return wasIdle
+}
+
+// withdraw does nothing if the request has got to the front.
+func (q *queue) withdraw(w *waiter) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if _, waits := q.all.Get(w.number); waits {
 		q.remove(w)
-	} else { // It was called meanwhile.
-		q.callNext()
 	}
-	return ctx.Err()
-}
-
-func (q *queue) leave(own line) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if place := q.lines[own]; place != nil {
-		q.rota.MoveToBack(place)
-	}
-	q.callNext()
 }
 
 // hasOverdue reports whether a request in that line is overdue.
@@ -102,16 +88,22 @@ func (q *queue) hasOverdue(own line) bool {
 	return place != nil && oldest(place.Value.(*waiters)).overdue()
 }
 
-func (q *queue) callNext() {
-	if q.taken = q.all.Len() > 0; !q.taken {
-		return
+// next ends the turn of the one at the front, if any, and returns who follows it.
+func (q *queue) next(front *waiter) *waiter {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.busy = q.all.Len() > 0; !q.busy {
+		return nil
+	}
+	if front != nil && q.lines[front.line] != nil {
+		q.rota.MoveToBack(q.lines[front.line])
 	}
 	next := oldest(&q.all)
 	if q.byAge = !q.byAge && next.overdue(); !q.byAge {
 		next = oldest(q.rota.Front().Value.(*waiters))
 	}
 	q.remove(next)
-	close(next.called)
+	return next
 }
 
 func (q *queue) add(w *waiter) {

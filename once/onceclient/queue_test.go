@@ -21,19 +21,13 @@ func turnsOf(t *testing.T, tenants string, age time.Duration) (turns string) {
 		for range tenants {
 			tickets = append(tickets, newTicket())
 		}
-		_ = q.enter(t.Context(), line{}, newTicket())
 		for i, place := range slices.Backward(tickets) {
-			go func() {
-				own := line{tenant: strings.ToLower(tenants[i : i+1])}
-				_ = q.enter(t.Context(), own, place)
-				turns += tenants[i : i+1]
-				q.leave(own)
-			}()
-			synctest.Wait()
+			q.join(&waiter{line{tenant: strings.ToLower(tenants[i : i+1])}, place, func() { turns += tenants[i : i+1] }})
 		}
 		time.Sleep(age)
-		q.leave(line{})
-		synctest.Wait()
+		for w := q.next(nil); w != nil; w = q.next(w) {
+			w.call()
+		}
 	})
 	return turns
 }
@@ -52,19 +46,21 @@ func TestALargeTenantsOverdueRequestsGetEverySecondTurn(t *testing.T) {
 
 func TestARequestThatGivesUpHoldsUpNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var q queue
+		var b budget
 		gone, giveUp := context.WithCancel(t.Context())
 		giveUp()
 		for range 100 { // It is called and gives up at once, and either may be noticed first.
-			if q.enter(gone, line{}, newTicket()) == nil {
-				q.leave(line{})
-			}
+			_ = b.wait(gone, t.Context(), line{}, newTicket())
 		}
-		_ = q.enter(t.Context(), line{}, newTicket())
-		if err := q.enter(gone, line{}, newTicket()); err == nil {
-			t.Error("two were at the front")
+		if err := b.wait(t.Context(), t.Context(), line{}, newTicket()); err != nil {
+			t.Error(err)
 		}
-		if q.leave(line{}); q.taken || q.all.Len()+q.rota.Len()+len(q.lines) > 0 {
+		synctest.Wait()
+		q, front, behind := &b.queue, &waiter{ticket: newTicket()}, &waiter{ticket: newTicket()}
+		if !q.join(front) || q.next(nil) != front || q.join(behind) {
+			t.Error("not just one was at the front")
+		}
+		if q.withdraw(behind); q.next(front) != nil || q.busy || q.all.Len()+q.rota.Len()+len(q.lines) > 0 {
 			t.Error("something is left in the queue")
 		}
 	})
@@ -74,9 +70,9 @@ func TestANewTaskPassesItsTenantsResendsOnlyUntilTheyAreOverdue(t *testing.T) {
 	replica := newFakeReplica(t, succeed)
 	c := connect(t, []*fakeReplica{replica})
 	q := &c.home("h1", 0).budget.queue
-	_ = q.enter(t.Context(), line{}, newTicket()) // The queue stands still.
+	q.busy = true // The queue stands still.
 	waiting := func(tenant string, age time.Duration) {
-		w := &waiter{line{tenant: tenant}, newTicket(), make(chan struct{})}
+		w := &waiter{line{tenant: tenant}, newTicket(), nil}
 		w.issued = w.issued.Add(-age)
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -121,7 +117,7 @@ func TestATenantsOverdueReadsHoldBackNoneOfItsTasks(t *testing.T) {
 		w.WriteHeader(http.StatusTooManyRequests)
 	})})
 	q := &c.home("h1", 0).budget.queue
-	_ = q.enter(t.Context(), line{}, newTicket()) // The queue stands still.
+	q.busy = true // The queue stands still.
 	go c.Record(t.Context(), "h1", "o0")
 	for aged := false; !aged; runtime.Gosched() {
 		q.mu.Lock()

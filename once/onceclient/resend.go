@@ -1,19 +1,11 @@
 package onceclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
-)
-
-const (
-	minBackoff = 10 * time.Millisecond
-	maxBackoff = time.Second
 )
 
 // ErrClosed ends the requests of a client that was closed.
@@ -47,47 +39,29 @@ type request struct {
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
 	tenant := c.tenantOf(r.Path)
-	// paid is the budget that its latest turn was taken from, if any. A turn lasts through a brief outage, which
-	// says nothing of how much the cell can take.
-	place, paid, err := c.takeTicket(ctx, r, tenant)
+	tries, err := c.beginRetry(ctx, r, tenant)
 	if err != nil {
 		return err
 	}
-	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
+	for {
 		round := c.round
 		if r.task != nil && r.task.deferred {
 			round = c.poll
 		}
-		last, done, err := round(ctx, r, rounds)
+		last, done, err := round(ctx, r, tries.rounds)
 		if err != nil {
 			return err
 		}
 		if done {
-			if paid != nil { // It earns back itself and one more, so a backlog clears ever faster.
-				paid.earn(2 * answersPerExtra)
-			}
-			if r.task != nil {
+			if tries.noteAnswer(); r.task != nil {
 				r.task.deferred = last.defers()
 			}
 			r.census.note(r.cell, last)
 			return last.decode(out)
 		}
-		r.allowFor(&last)
-		home := cmp.Or(r.cell, c.home(tenant, 0))
-		wait, overloaded, ration := backoff, last.HTTP == http.StatusTooManyRequests, home.budgetAfter(last)
-		if overloaded {
-			wait = last.retryAfter()
-		} else if backoff == maxBackoff && r.cell == nil && tenant != "" {
-			c.doubt(home)
-		}
-		if paid == &home.budget && ration != paid { // The cell had room, so the turn was not wasted on it.
-			paid.earn(answersPerExtra)
-		}
-		// The random part keeps those who were refused together from returning together.
-		err = c.pause(ctx, wait+rand.N(wait/2))
-		// An outage that has lasted builds a backlog just as an overload does.
-		if err == nil && (overloaded || backoff == maxBackoff) {
-			paid, err = ration, ration.wait(ctx, c.closed, r.lineOf(tenant), place)
+		wait, ration := tries.noteRefusal(c, &r, tenant, &last)
+		if err = c.pause(ctx, wait); err == nil && ration != nil {
+			err = ration.wait(ctx, c.closed, r.lineOf(tenant), tries.place)
 		}
 		if err != nil {
 			return last.after(err)
@@ -95,21 +69,18 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 	}
 }
 
-// takeTicket keeps a new task from passing those of its tenant that are overdue. It returns the budget
-// that the task had a turn from, if it had to wait.
-func (c *Client) takeTicket(ctx context.Context, r request, tenant string) (ticket, *budget, error) {
-	if r.task != nil && r.task.firstRound != nil {
-		return r.task.ticket, nil, nil
+// beginRetry returns once the request may have its first round, or goes on from where a Feed has got to.
+func (c *Client) beginRetry(ctx context.Context, r request, tenant string) (retry, error) {
+	if r.task != nil && r.task.fedRound != nil {
+		return r.task.tries, nil
 	}
-	place, ration := newTicket(), &c.home(tenant, 0).budget
-	if r.task == nil || r.task.admitted || !ration.holdsBack(tenant) {
-		return place, nil, nil
+	tries := newRetry(newTicket())
+	if ration := tries.heldBackBy(c, &r, tenant); ration != nil {
+		if err := ration.wait(ctx, c.closed, r.lineOf(tenant), tries.place); err != nil {
+			return tries, observed(ctx, tries.unsent(err)).Err
+		}
 	}
-	if err := ration.wait(ctx, c.closed, line{tenant: tenant}, place); err != nil {
-		err = fmt.Errorf("%w (it waited behind earlier requests, and was not sent)", err)
-		return place, nil, observed(ctx, Attempt{Start: place.issued, Err: err}).Err
-	}
-	return place, ration, nil
+	return tries, nil
 }
 
 // DoInCell is Do for the cell of the replica at that URL, whatever the path. The

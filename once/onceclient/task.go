@@ -95,9 +95,9 @@ type progress struct {
 	mayBeAdmitted bool
 	// deferred says that the latest answer was a 202 that says to stay away.
 	deferred bool
-	// firstRound is one that a Feed has made under that ticket, until its ending has been acted on.
-	firstRound *round
-	ticket     ticket
+	// fedRound is the last of a Feed's tries, until its ending has been acted on.
+	fedRound *round
+	tries    retry
 }
 
 // doubtFate does nothing for a request that submits no task.
@@ -107,11 +107,11 @@ func (p *progress) doubtFate() {
 	}
 }
 
-func (p *progress) takeFirstRound() (first *round) {
+func (p *progress) takeFedRound() (last *round) {
 	if p != nil {
-		first, p.firstRound = p.firstRound, nil
+		last, p.fedRound = p.fedRound, nil
 	}
-	return first
+	return last
 }
 
 // isDenial reports whether the status refuses the token. That says nothing of what earlier attempts did.
