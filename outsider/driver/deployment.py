@@ -19,12 +19,19 @@ class Deployment:
         self.tls = ssl.create_default_context(cafile=listing["ca"])
         self.nodes = {node["name"]: node for node in listing["nodes"]}
         self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
-        self.entrances = self.replicas  # Those that the ward and the canaries send to.
+        self.machines = [node for node in listing["nodes"] if node["role"] in ("replica", "spare")]
+        self.has_spares = len(self.machines) > len(self.replicas)  # The replicas are then those that held the names when last asked.
+        self.names = {replica["name"]: replica["name"] for replica in self.replicas}  # The one that each of those holds.
+        self.entrances = self.machines if self.has_spares else self.replicas  # Those that the ward and the canaries send to.
+        self.retired = {}  # By cell: a copy of the folder from when it had that cell.
         self.cells = sorted({replica["cell"] for replica in self.replicas})
 
     def command(self, verb, *args):
         """Runs `unidose VERB DIR ARGS` and returns what it printed."""
         return _run([self.binary, verb, self.folder, *map(str, args)])
+
+    def export(self, cell: str, *args: str) -> str:
+        return _run([self.binary, "export", self.retired.get(cell, self.folder), "--cell", cell, *args])
 
     def issue_token(self, name):
         argv = [self.binary, "token", "issue", self.folder, name, "--hospital", "*", "--role", "ordering,reading"]

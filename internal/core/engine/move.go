@@ -161,7 +161,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
-		TurnsAway: e.homes.TurnsAway(tenant),
+		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull,
 	}
 	for _, in := range e.pool.RouteOf(tenant) {
 		if in.IsNobody() {
