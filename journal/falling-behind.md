@@ -93,7 +93,7 @@ This is dc0745a1 with the compiler's profile, on the third cluster, in the order
 
 Up to the first line, our script ended the driver 2 or 3 s early. So that line's history lacks the last orders, and its audit reported calls that no client had sent. The script was mended for the rest.
 
-- **At 130,000 the driver gives way.** The Go client has a goroutine for each refused order. With hundreds of thousands of those it sent 12 s late at the median, by when an order is too old. So this run does not show what the cells would serve.
+- **At 130,000 the driver gives way.** The Go client had a goroutine for each refused order. With hundreds of thousands of those it sent 12 s late at the median, by when an order is too old. So this run does not show what the cells would serve.
 - **At 45,000** each second's p99 was 127 to 420, but for 19 s that began when 4 cores were stolen from the formulary's shim's machine. It then recovered by itself.
 - **The power losses** cut off a zone of two machines, dropped its unsynced writes, and started it 16 s later. Nothing acknowledged was lost. At 25,000 the seconds' p99 was 150 to 430 before, 850 to 5,700 while the zone was down, and infinite in four seconds of its return. The two returned replicas whose logs we read served after 7 and 15 s.
 - **In the second line almost nothing was served for 26 s.** The starved machine's engines were far behind when the zone went, and took up to 12 s to catch up. By then the driver had 400,000 orders waiting, and sent nothing for 10 s. We did not show that this explains the last seconds.
@@ -138,13 +138,47 @@ These are 2eed76ca and 35c1d7a8, which adds the changes above, in turn on 32 qui
 | `national-shim --cabinets 6100 --rate 55000 --retention 4s --duration 4s` | The longest wait grew by, ms | 252 | **1,131, 1,121** |
 | | Normal after, s | never | 4, never |
 
-No order failed. Three runs of the last row met a time limit of ours, and the figures of `national-leader` were cut from the output. **The shim's row may have got worse, and that is not traced.**
-To take over 2,000 instances stalls every engine, which may now halve the window. Run both builds again first.
+No order failed. Three runs of the last row met a time limit of ours, and the figures of `national-leader` were cut from the output.
+
+### Did the shim's row get worse?
+
+To take over 2,000 instances stalls every engine, which might now halve the window. So the row ran again, three times for each build, without the compiler's profile.
+**At 35,000 a second it is no worse. At 55,000 the question is still open.** The controller was left as it is.
+
+| Rate | Figure | 2eed76ca | After |
+| --- | --- | --- | --- |
+| 55,000, against 35c1d7a8 | Cores stolen | 6.4, 6.3 | 5.9, 6.3, 4.1 |
+| | Orders that met a 429 *before* the kill, of 220,000 | 51,254; 129,973 | 103,864; 27,540; 4 |
+| | Served/s | 46,020; 38,700 | 45,778; 52,606; 53,605 |
+| | Failed | 4, 11 | 1, 11, 0 |
+| 35,000, against 5ed68dbe | Cores stolen | 1.9, 2.5 | 0.7, 0.6 |
+| | The longest wait grew by, ms | 325, 384 | 340, 317 |
+| | 429s; failed | 0; 0 | 0; 0 |
+| | Normal after, s | 3, 3 | 2, 2 |
+
+- At 55,000 the host was starved, and both builds were overloaded before the kill, so no run has a longest wait. The one that was nearly calm before it then refused 18,702 orders. That fits the suspicion, but the older build had no such run.
+- At 35,000 **both builds miss the target of 300 ms**. The older had more stolen, which may hide a small loss. 5ed68dbe also has other later changes.
+- Three runs met a time limit of ours and have no figures: the older build's first at each rate, and the newer's first at 35,000. `national-leader` was not run.
+
+## A refused order needs no goroutine
+
+A feed's refused task now rests in two places: its feed's alarms, which are one tree and one goroutine, and the budget's queue, which calls back. So does a new task that waits behind overdue ones.
+`retry` decides the pause and the turn for a feed and a caller alike, and never waits. A round's first flight is not used again, since a stream may still answer it.
+
+These are 100,000 tasks that a fake replica in the same process always refuses, in turn on a busy machine. One of the three runs before met a limit of 60 s.
+
+| | Before | After |
+| --- | --: | --: |
+| Goroutines | 100,016 | 18 |
+| Heap and stack for each, bytes | 10,400 | 1,280 |
+| CPU to refuse them all, s | 4.1, 6.5 | 2.5, 3.8, 3.8 |
+| CPU of one collection, ms | 570; 1,089 | 377, 358, 444 |
+
+The driver has not been run at 130,000 a second with it. A task that is redirected, or answered as pending, still gets a goroutine.
 
 ## What stands in the way
 
 - **Each process must do less.** In the traced runs an engine was 57 to 80% busy at 15,000 a second, so three cells end near 60,000.
 - **A shim on a starved machine slows every order that needs it, while its standby idles.** At 12,000 the steps through that machine took 82 to 136 ms at the median, and the others 20. A lead moves away from such a machine, and a shim's work does not.
-- **The Go client should keep a refused order without a goroutine,** as it keeps a calm one.
 - **The two slowest engines may trail without bound,** and a zone's loss then waits for one of them. To pace the cell by all five would make each slow machine everyone's.
 - The controller still does not see a queue at a shim.
