@@ -41,6 +41,13 @@ func TestFreshSeedsWithPrescriptions(t *testing.T) {
 	t.Logf("they reached:\n%v", reached)
 }
 
+func TestFreshSeedsOfAWard(t *testing.T) {
+	t.Parallel()
+	load := auditedTwice(pharmacysim.Ward)
+	reached := sweepFresh(t, "ward", max(seedsPerCore, *seeds/8), func(seed uint64) Result { return Run(load, seed, nil) })
+	t.Logf("they reached:\n%v", reached)
+}
+
 func TestTheSerialCheckLetsAPrescriptionGoARetentionAfterItsEndAndNoSooner(t *testing.T) {
 	app, now, retention := pharmacysim.Prescribing.App, time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), 7*day
 	start, end := now.Format(time.RFC3339), now.Add(30*day)

@@ -58,6 +58,7 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.Now.Settings()))
 		} else if docket.IsTable(claim.State) {
 			cp.Dockets.Adopt(ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
+			cp.Subjects.NoteWrite(page.Move.Tenant, claim)
 		} else {
 			ondisk.SetValue(cp.Table, ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		}
