@@ -14,7 +14,7 @@ import (
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().IsNobody() {
+	if c.instance().IsNobody() && !c.task.waits() {
 		return false
 	}
 	return c.task.engine.pool.MayDefer(c.spec.system) && !c.hasLane

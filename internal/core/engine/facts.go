@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -109,7 +110,7 @@ func (e *Engine) isOfLostFact(attempt *wire.Evidence) bool {
 		return false
 	}
 	held, lostMS := e.held(tenant, id), e.ages.LostUntilMS(tenant)
-	if held == nil && e.state.Replay != nil {
+	if held == nil && waiting.IsReplayed(e.state, tenant) {
 		return true
 	}
 	return e.timeOf(attempt) < lostMS && (held == nil || ondisk.CallNamed(held, callid.Name(attempt.Call)).GetStage() == wire.Call_DROPPED)

@@ -7,6 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/parking"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -39,11 +40,14 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 			break
 		}
 		// A resumed task is old, though the backlog that it came from may be draining well.
-		if cause := e.holdupOf(task, causes); task.Resumed == 0 || !cause.Slow {
+		if cause := e.holdupOf(task, causes); !task.waits() && (task.Resumed == 0 || !cause.Slow) {
 			count(cause, 1)
 		}
 	}
 	for _, queue := range e.queues.All() {
+		if waiting.Waits(e.state, queue.Tenant) {
+			continue
+		}
 		route := e.pool.RouteOf(queue.Tenant)
 		if i := slices.IndexFunc(route, func(in *instances.Instance) bool {
 			return slices.Contains(queue.Systems, in.System) && e.pool.OutOfReach(in)

@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/tenants"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -33,6 +34,7 @@ func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
 		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.roll.IsHearingShims(), Horizon: e.horizon.Told(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
 		DisksFull: e.state.DisksFull, Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
+		Waiting: e.state.Waiting, FormerCallers: e.state.FormerCallers,
 	})
 }
 
@@ -53,7 +55,7 @@ func (e *Engine) Moves(tenant string) uint64 { return e.homes.Moves(tenant) }
 // Halted, Elsewhere or Moving.
 func (e *Engine) Serves(tenant string) Refusal {
 	switch {
-	case e.Halt() != "":
+	case e.Halt() != "", waiting.Waits(e.state, tenant) && e.homes.Owns(tenant):
 		return Halted
 	case e.Owner(tenant) == e.cell:
 		return Accepted
@@ -78,7 +80,7 @@ func (e *Engine) HeedsOtherCells() bool { return len(e.homes.All()) > 0 || e.sta
 
 // servesLoad is Serves, mostly with no search of the placement.
 func (e *Engine) servesLoad(tenant *tenants.Load) Refusal {
-	if tenant.IsNative && e.Halt() == "" && e.homes.Tenancy(tenant.Name) == nil {
+	if tenant.IsNative && e.Halt() == "" && e.state.Waiting == nil && e.homes.Tenancy(tenant.Name) == nil {
 		return Accepted
 	}
 	return e.Serves(tenant.Name)

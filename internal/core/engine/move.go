@@ -52,6 +52,10 @@ func (e *Engine) takeStep(step *wire.MoveStep) Refusal {
 	if e.Halt() != "" && !e.takesInReplay(step) {
 		return Halted
 	}
+	isNews := step.GetLearn() != nil || step.GetUndo() != nil || step.GetCopy().GetAgain()
+	if !isNews && barsMove(e, TenantOf(step)) {
+		return Halted
+	}
 	switch kind := step.GetKind().(type) {
 	case *wire.MoveStep_Offer:
 		return acceptedIf(e.homes.Offer(kind.Offer))
@@ -160,7 +164,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
-		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull,
+		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull, Waits: barsMove(e, tenant),
 	}
 	for _, in := range e.pool.RouteOf(tenant) {
 		if in.IsNobody() {

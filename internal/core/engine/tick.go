@@ -22,7 +22,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	var tasks []liveTask
 	rota := e.forecast.NextRota(lagging)
 	if e.Halt() == "" {
-		tasks = e.due(nowMS, rota)
+		tasks = slices.DeleteFunc(e.due(nowMS, rota), liveTask.waits)
 	}
 	blocked := blockedLanes{}
 	for _, task := range tasks {

@@ -225,6 +225,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
+	if this.SkippedMoves != that.SkippedMoves {
+		return false
+	}
 	if this.LostUntilMs != that.LostUntilMs {
 		return false
 	}
@@ -318,6 +321,9 @@ func (this *Unmoved) EqualVT(that *Unmoved) bool {
 		return false
 	}
 	if this.SincePosition != that.SincePosition {
+		return false
+	}
+	if this.SkippedMoves != that.SkippedMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1106,6 +1112,13 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1424,6 +1437,13 @@ func (m *Unmoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SincePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SincePosition))
 		i--
@@ -1461,6 +1481,32 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerCallers) > 0 {
+		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.DisksFull {
 		i--
@@ -2207,6 +2253,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Waits {
+		i--
+		if m.Waits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DisksFull {
 		i--
 		if m.DisksFull {
@@ -2547,6 +2605,9 @@ func (m *Tenancy) SizeVT() (n int) {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
+	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
 	}
@@ -2639,6 +2700,9 @@ func (m *Unmoved) SizeVT() (n int) {
 	if m.SincePosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SincePosition))
 	}
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2680,6 +2744,16 @@ func (m *Tenancies) SizeVT() (n int) {
 	}
 	if m.DisksFull {
 		n += 3
+	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerCallers) > 0 {
+		for _, e := range m.FormerCallers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3025,6 +3099,9 @@ func (m *Standing) SizeVT() (n int) {
 		n += 3
 	}
 	if m.DisksFull {
+		n += 3
+	}
+	if m.Waits {
 		n += 3
 	}
 	if m.Version != nil {
@@ -4394,6 +4471,25 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
@@ -4954,6 +5050,25 @@ func (m *Unmoved) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5226,6 +5341,76 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DisksFull = bool(v != 0)
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 631:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCallers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCallers = append(m.FormerCallers, &Callers{})
+			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7114,6 +7299,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DisksFull = bool(v != 0)
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waits = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -21,6 +21,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -41,7 +42,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		}
 		return ""
 	})
-	replay := operator.Replay{
+	replay := recovery.Replay{
 		App: w.load.App, Cell: c.name, Configured: w.directory, Logs: map[string][]io.ReaderAt{}, Settling: map[string]bool{},
 		Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 	}
@@ -66,11 +67,30 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		w.reached["horizon waited out"]++
 	} else {
 		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.
-		replay.Despite = append(replay.Despite, operator.DespiteLostAt)
+		replay.Despite = append(replay.Despite, recovery.DespiteLostAt)
 	}
+	var withheld map[string][]io.ReaderAt
+	if lines == nil {
+		withheld = w.withholdLogs(&replay)
+	}
+	c.demandReplayed(&replay, patience, lines != nil)
+	w.reached["action logs replayed"]++
+	c.restored = false // The same loss must not fence it again.
+	if len(withheld) > 0 {
+		c.waitForLogs(&replay, withheld)
+	}
+	return replay.Despite
+}
+
+// demandReplayed runs the command until no replica is fenced, and no tenant waits whose logs are given.
+func (c *cell) demandReplayed(replay *recovery.Replay, patience time.Duration, isReckless bool) {
+	w := c.w
+	isNeeded := func(s replica.Status) bool { return s.Fence != nil || w.waitsNeedlessly(s.Waiting, replay.Without) }
 	pending, running := "the fence is not lifted", false
 	lifted := w.until(patience, func() bool {
-		c.fencedUntil = w.clock().Add(max(0, c.time.lead))
+		if !c.lacksLogs {
+			c.fencedUntil = w.clock().Add(max(0, c.time.lead))
+		}
 		if !running && pending != "" {
 			running = true
 			run := &moverRun{}
@@ -79,11 +99,13 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 			}
 			replay.Cells = run
 			w.runMover(run, "", func(mover.Mover) error { return replay.Run(context.Background()) }, func(err error) {
-				if !w.answerRefusal(&replay, err, lines != nil) && c.furthest().Fence() != nil {
+				e := c.furthest()
+				if !w.answerRefusal(replay, err, isReckless) && isNeeded(replica.Status{Fence: e.Fence(), Waiting: engine.WaitingIn(e)}) {
 					w.fail("the replay was refused: %v", err)
 				}
 				w.after(time.Second, func() { // A last step of one that died has taken effect by then, or never will.
-					if running, pending = false, fmt.Sprint("the fence is not lifted: ", err); c.count(isFenced) == 0 {
+					running, pending = false, fmt.Sprint("the fence is not lifted: ", err)
+					if c.count(func(r *replicaNode) bool { return !r.up || isNeeded(r.status()) }) == 0 {
 						pending = ""
 					}
 				})
@@ -94,9 +116,6 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 	if !lifted {
 		w.fail("no progress: %s", pending)
 	}
-	w.reached["action logs replayed"]++
-	c.restored = false // The same loss must not fence it again.
-	return replay.Despite
 }
 
 // isCalled is false for an instance that is retired, or not yet in the configuration.
@@ -107,7 +126,7 @@ func (w *world) isCalled(in *instance) bool {
 }
 
 // answerRefusal gives the operator's word where the command may ask for it. It reports false for any other refusal.
-func (w *world) answerRefusal(replay *operator.Replay, err error, isReckless bool) bool {
+func (w *world) answerRefusal(replay *recovery.Replay, err error, isReckless bool) bool {
 	if err == nil || errors.Is(err, errMoverDied) || errors.Is(err, errDeclined) {
 		return true
 	}
@@ -135,8 +154,6 @@ func asksHowFarBack(err error) bool {
 		(strings.Contains(err.Error(), "--whole-since") || strings.Contains(err.Error(), "may lack a call that followed"))
 }
 
-func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
-
 // rotatedLog returns an instance's action log, as two files.
 func (s *system) rotatedLog(log []outside.Action, in *instance, rotated int) []io.ReaderAt {
 	var files [2]bytes.Buffer
@@ -153,7 +170,7 @@ func (s *system) rotatedLog(log []outside.Action, in *instance, rotated int) []i
 	return []io.ReaderAt{bytes.NewReader(files[0].Bytes()), bytes.NewReader(files[1].Bytes())}
 }
 
-// Attempts implements operator.ReplayCells.
+// Attempts implements recovery.ReplayCells.
 func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
 	var encoded []byte
 	err = m.ask(ctx, cell, replica.Request{InReplay: true, EvenFenced: true, Read: func(e *engine.Engine, _ uint64) bool {
@@ -170,18 +187,18 @@ func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint
 	return page, err
 }
 
-// Replay implements operator.ReplayCells.
+// Replay implements recovery.ReplayCells.
 func (m *moverRun) Replay(ctx context.Context, cell string, step *wire.ReplayStep) error {
 	m.w.reached["task replayed"] += len(step.Traces)
 	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Replay{Replay: step}}})
 }
 
-// Act implements operator.ReplayCells.
+// Act implements recovery.ReplayCells.
 func (m *moverRun) Act(ctx context.Context, cell string, act *wire.Act) error {
 	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}})
 }
 
-// Acts implements operator.ReplayCells.
+// Acts implements recovery.ReplayCells.
 func (m *moverRun) Acts(ctx context.Context, cell string) ([]*wire.Act, error) {
 	var encoded [][]byte
 	err := m.ask(ctx, cell, replica.Request{EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {

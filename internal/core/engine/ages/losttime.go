@@ -2,6 +2,7 @@ package ages
 
 import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -28,11 +29,14 @@ func (a *Ages) MayHaveEnded(tenant string, datedNS int64) bool {
 
 // lostUntilMS covers the fences of the cells that the tenant has come from.
 func (a *Ages) LostUntilMS(tenant string) int64 {
-	tenancy := a.homes.Tenancy(tenant)
-	if *a.lostUntilMs <= tenancy.GetArrivedAfterLostMs() {
+	tenancy, ownMS := a.homes.Tenancy(tenant), *a.lostUntilMs
+	if w := a.now.Waiting(); waiting.Includes(w, tenant) {
+		ownMS = w.LostUntilMs // Its replay is not over.
+	}
+	if ownMS <= tenancy.GetArrivedAfterLostMs() {
 		return tenancy.GetLostUntilMs()
 	}
-	return max(*a.lostUntilMs, tenancy.GetLostUntilMs())
+	return max(ownMS, tenancy.GetLostUntilMs())
 }
 
 // takeLostTime lets a tenant that arrives go by its pages alone. What this cell lost before then was not the tenant's.

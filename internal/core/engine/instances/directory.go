@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -42,15 +43,24 @@ type Directory struct {
 	// listed has the route of each tenant that any instance lists, and usual that of all others.
 	listed map[string]Route
 	usual  Route
+	// The tenants that wait for action logs have the route nowhere, which has each system's nobody.
+	waiting *wire.Waiting
+	nowhere Route
 }
 
 // RouteOf returns what must not be changed.
 func (d *Directory) RouteOf(tenant string) Route {
+	if waiting.Includes(d.waiting, tenant) {
+		return d.nowhere
+	}
 	if own, listed := d.listed[tenant]; listed {
 		return own
 	}
 	return d.usual
 }
+
+// Listings must not be changed.
+func (d *Directory) Listings() []*wire.Instance { return d.listings }
 
 // find returns nil if there is no such instance.
 func (d *Directory) find(system string, id uint64) *Instance { return d.byID[system][id] }
@@ -77,7 +87,7 @@ func listingsOf(s *System, all *wire.Instances) (listings []*wire.Instance) {
 // draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
 // from those that are given by label, or else from the table.
 func (p *Pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*Directory, error) {
-	d := &Directory{byID: map[string]map[uint64]*Instance{}, listed: map[string]Route{}, usual: make(Route, len(p.systems))}
+	d := &Directory{byID: map[string]map[uint64]*Instance{}, listed: map[string]Route{}, usual: make(Route, len(p.systems)), waiting: p.now.Waiting()}
 	for _, s := range p.systems {
 		byID := map[uint64]*Instance{}
 		d.byID[s.Name] = byID
@@ -98,6 +108,7 @@ func (p *Pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch)
 			}
 			byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
 		}
+		d.nowhere = append(d.nowhere, byID[nobodysID])
 	}
 	return d, d.listTenants()
 }
@@ -139,6 +150,16 @@ func (p *Pool) useDirectory(d *Directory) {
 	}
 	p.forgetNews()
 }
+
+// FollowWaiting has the routes go by who waits now. It reports whether any may have changed.
+func (p *Pool) FollowWaiting() bool {
+	before := p.directory.waiting
+	p.directory.waiting = p.now.Waiting()
+	return before != p.directory.waiting
+}
+
+// Listings has that of each instance, and must not be changed.
+func (p *Pool) Listings() []*wire.Instance { return p.directory.listings }
 
 // Restore is given the names of the systems that the rules call, and the epochs of the instances that were awake.
 func (p *Pool) Restore(systems []string, epochs []*wire.Epoch) error {

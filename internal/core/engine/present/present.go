@@ -19,6 +19,7 @@ type Cell struct {
 	halts                     *[]string
 	fence                     **wire.Fence
 	replay                    **wire.Replay
+	waiting                   **wire.Waiting
 	rollCall                  **wire.RollCall
 	version                   **wire.CellVersion
 	lineage                   **wire.Lineage
@@ -29,7 +30,7 @@ type Cell struct {
 func Of(s *wire.EngineState) Cell {
 	return Cell{
 		settings: &s.Settings, nowMS: &s.NowMs, ticks: &s.Ticks, laggingTicks: &s.LaggingTicks,
-		halts: &s.Halts, fence: &s.Fence, replay: &s.Replay, rollCall: &s.RollCall,
+		halts: &s.Halts, fence: &s.Fence, replay: &s.Replay, waiting: &s.Waiting, rollCall: &s.RollCall,
 		version: &s.Version, lineage: &s.Lineage, lastPosition: &s.LastPosition, incarnation: &s.Incarnation,
 	}
 }
@@ -63,6 +64,9 @@ func (c *Cell) IsFenced() bool { return *c.fence != nil }
 
 // Replay returns nil unless one has begun.
 func (c *Cell) Replay() *wire.Replay { return *c.replay }
+
+// Waiting returns nil unless some tenants wait for action logs.
+func (c *Cell) Waiting() *wire.Waiting { return *c.waiting }
 
 // InRollCall reports whether the cell is waiting for any witness.
 func (c *Cell) InRollCall() bool { return *c.rollCall != nil }

@@ -65,6 +65,15 @@ func (c Chart) Spare(tenant, id string) (position uint64) {
 	return 0
 }
 
+// Reclaim is for a late replay, whose tasks come in order. It shows a position that was passed over, unless it is taken.
+func (c Chart) Reclaim(position uint64) bool {
+	if position <= c.ShownTo || !c.WasPassedOver(position) {
+		return false
+	}
+	c.Show(position)
+	return true
+}
+
 // End is given the last position that the cell skips as its fence is lifted.
 func (c Chart) End(skippedTo uint64) {
 	c.passOver(skippedTo)
