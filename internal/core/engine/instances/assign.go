@@ -95,7 +95,7 @@ func losesAShim(before, after *wire.Instance) bool {
 
 // AddSystems stores the instances of those that are new among the named ones. They serve once the pool is restored with them.
 func (p *Pool) AddSystems(systems []string, added *wire.Instances) error {
-	trial := &Pool{table: p.table, epochFloor: p.epochFloor, directory: &Directory{}, systems: newSystems(systems)}
+	trial := &Pool{now: p.now, table: p.table, epochFloor: p.epochFloor, directory: &Directory{}, systems: newSystems(systems)}
 	if _, err := trial.Draft(added); err != nil {
 		return err
 	}
