@@ -1,5 +1,5 @@
 # Prometheus alert rules. Each runbook annotation is the path of the section that says what to do.
-# They expect the job names of prometheus.yml. Disks are for your node exporter.
+# They expect the job names of prometheus.yml.
 groups:
   - name: unidose
     rules:
@@ -32,6 +32,13 @@ groups:
           summary: "Cell {{ $labels.cell }} has forgotten something, and releases nothing until an operator acts"
           runbook: docs/operating/disaster-recovery.md#a-fenced-cell
 
+      - alert: UnidoseCellLacksLogs
+        expr: max by (cell) (unidose_cell_lacks_logs) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Some hospitals of cell {{ $labels.cell }} get no doses until unfence is given another action log"
+          runbook: docs/operating/disaster-recovery.md#a-missing-log
+
       - alert: UnidoseCellNotServing
         expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
         for: 15s
@@ -48,6 +55,22 @@ groups:
           summary: "Cell {{ $labels.cell }} is down to {{ $value }} serving replicas: one more loss stops it"
           runbook: docs/operating/outages.md#a-lost-zone
 
+      - alert: UnidoseCellCannotHeal
+        expr: min by (cell, replica) (unidose_replica_irreplaceable and on (cell, node) unidose_replica_serving == 1) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is silent, and no spare of cell {{ $labels.cell }} can take its name"
+          runbook: docs/operating/spares.md#when-a-cell-cant-heal
+
+      - alert: UnidoseNoSpareReady
+        expr: max by (cell) (unidose_spares_ready and on (cell, node) unidose_replica_serving == 1) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no spare left for the next machine that is lost"
+          runbook: docs/operating/spares.md#getting-a-spare-back
+
       - alert: UnidoseNodeDown
         expr: up{job=~"unidose-.*"} == 0 or unidose_responsive == 0
         for: 2m
@@ -63,6 +86,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is running but takes no orders; its /readyz says why"
           runbook: docs/operating/outages.md#a-lost-machine
+
+      - alert: UnidoseDiskLow
+        expr: unidose_replica_disk_low == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is running out of room"
+          runbook: docs/operating/outages.md#a-full-disk
+
+      - alert: UnidoseDisksFull
+        expr: max by (cell) (unidose_cell_disks_full and on (cell, node) unidose_replica_serving == 1) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} refuses new orders, since fewer than three of its disks have room to spare"
+          runbook: docs/operating/outages.md#a-full-disk
 
       - alert: UnidoseDiskSetAside
         expr: unidose_replica_disk_lost{how="set_aside"} == 1

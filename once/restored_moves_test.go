@@ -39,9 +39,9 @@ func (r *region) Tenancies(_ context.Context, cell string) (*wire.Tenancies, err
 	return tenancies, tenancies.UnmarshalVT(r.cells[cell].engine.Tenancies())
 }
 
-func (r *region) Page(_ context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (r *region) Page(_ context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	c := r.cells[cell]
-	if page := c.engine.View(c.disk).Fill(c.engine.BlankPage(tenant, after, sweptAfter, parkedAfter)); page != nil {
+	if page := c.engine.View(c.disk).Fill(c.engine.BlankPage(tenant, after, sweptAfter, parkedAfter, eventsAfter)); page != nil {
 		return page, nil
 	}
 	return nil, mover.ErrOutOfStep
@@ -100,7 +100,7 @@ func (r *region) restore(name string, run uint64) {
 	c.commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Witness: "shim", Point: &wire.Point{Cell: name, Stretch: run, Index: 1}}}})
 	c.wait(lostMS)
 	m := r.mover(1000)
-	fence, err := mover.RecallHomes(r.t.Context(), r, name)
+	fence, err := mover.RecallHomes(r.t.Context(), r, name, nil)
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -47,6 +47,8 @@ type DocketReading[T, U any] struct {
 	// Revision counts the changes that have altered the terms. The last came after the task with
 	// that count of Moves and that Position, and before the next.
 	Revision, Moves, Position uint64
+	// Revised says that the request which this answers made that last change.
+	Revised bool
 }
 
 // MayRevise returns the error that Revise would give that grant, for a door that has yet to read the change.
@@ -85,7 +87,7 @@ func (d *Docket[T, U]) judge(reading *wire.DocketReading) (stops bool, subject s
 	defer contain("Judge", nil)
 	stops = true
 	if filed, err := filedIn[T](reading); err == nil {
-		standing := d.rules.Judge(filed.Terms, filed.RestoredAt)
+		standing := d.rules.Judge(filed)
 		stops, subject = standing.Stopped, standing.Subject
 	}
 	return stops, subject
@@ -104,6 +106,6 @@ func (d *Docket[T, U]) typed(reading *wire.DocketReading, err error) (*DocketRea
 	revision := reading.Revision
 	return &DocketReading[T, U]{
 		Filed: filed, Tallied: tallied, Found: len(reading.Terms)+len(reading.Tally)+len(reading.AmendedMs) > 0, Unsettled: stops && reading.Busy,
-		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(),
+		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(), Revised: reading.Revised,
 	}, nil
 }

@@ -194,7 +194,7 @@ func TestARaiseBringsTheInstancesOfItsNewSystemsOnly(t *testing.T) {
 	c.tryRaise(1, 1, east, &wire.Instance{System: "bank", Name: "other", Rest: true})
 	c.wait(1)
 	var labels []string
-	for instance := range c.engine.InstancesOf("t") {
+	for instance := range c.engine.Instances().Of("t") {
 		labels = append(labels, instance.Label())
 	}
 	if !slices.Equal(labels, []string{"bank", "mail", "sanctions/east"}) {
@@ -226,7 +226,7 @@ func TestATenantMovesOnlyToACellThatIsAsNew(t *testing.T) {
 
 	back := &wire.Move{Tenant: "t", Version: b.engine.Moves("t") + 1, From: "b", To: "a"}
 	b.step(&wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: back}})
-	page := b.engine.View(b.disk).Fill(b.engine.BlankPage("t", 0, nil, 0))
+	page := b.engine.View(b.disk).Fill(b.engine.BlankPage("t", 0, nil, 0, nil))
 	if refusal := a.step(copyOf(page)); refusal != engine.Malformed {
 		t.Fatalf("the older cell gave %v", refusal)
 	}

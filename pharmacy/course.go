@@ -16,7 +16,7 @@ type course struct {
 }
 
 // checkPrescription comes between steps 1 and 2 of dispense. It rejects no order that has passed.
-func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error) {
+func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err error) {
 	if o.prescription == "" {
 		return c, nil
 	}
@@ -25,7 +25,7 @@ func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error
 	if c.Filed, err = prescriptions.Terms(t, o.prescription); err != nil {
 		return c, err
 	}
-	if lack := c.lackFor(o, t.AdmittedAt()); lack != "" && !passed {
+	if lack := c.lackFor(*o, t.AdmittedAt()); lack != "" && !passed {
 		return c, rejectUnprescribed(t, lack)
 	}
 
@@ -49,10 +49,10 @@ func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error
 // lackFor returns why the prescription does not cover the order, or "". It tells nothing of another patient's.
 func (c course) lackFor(o order, admittedAt time.Time) string {
 	terms := c.Terms.Terms
-	switch status := statusOf(c.Terms, c.RestoredAt); {
+	switch status := statusOf(c.Filed); {
 	case terms == nil:
 		return "unknown"
-	case terms.Patient != o.patient:
+	case terms.Patient != o.patient && !slices.Contains(c.Subject.Linked, terms.Patient):
 		return "for another patient"
 	case drugcode.Canonical(terms.Drug) != o.chartedDrug():
 		return "for another drug"
@@ -86,6 +86,21 @@ func withDose(latestMS []int64, admittedMS int64) []int64 {
 	return latestMS
 }
 
+func addToCourse(tally *stored.Course, at time.Time) {
+	tally.Doses++
+	tally.LatestMs = withDose(tally.LatestMs, at.UnixMilli())
+}
+
+// removeFromCourse keeps the oldest time for as long as it stands for earlier doses too.
+func removeFromCourse(tally *stored.Course, at time.Time) {
+	if place, _ := slices.BinarySearch(tally.LatestMs, at.UnixMilli()+1); place > 0 && tally.LatestMs[place-1] == at.UnixMilli() {
+		if place > 1 || tally.Doses <= int64(len(tally.LatestMs)) {
+			tally.LatestMs = slices.Delete(tally.LatestMs, place-1, place)
+		}
+	}
+	tally.Doses = max(0, tally.Doses-1)
+}
+
 // dosesNear returns the admissions that are less than the gap from that one. An order may have been overtaken, so those can be later.
 func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
 	admissions := slices.Clone(c.Amended)
@@ -99,26 +114,25 @@ func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
 }
 
 // early is how much less far back step 3 looks. Doses that are each a little early or late then don't add up to one too many.
-func (c course) early() time.Duration { return seconds(c.Terms.GetTerms().GetEarlyS()) }
+func (c *course) early() time.Duration { return seconds(c.Terms.GetTerms().GetEarlyS()) }
 
 // unaccepted leaves out the doses of the drugs whose interaction has been overridden for this prescription.
-func (c course) unaccepted(interacting []once.Entry[dose]) []once.Entry[dose] {
+func (c *course) unaccepted(interacting []once.Entry[dose]) []once.Entry[dose] {
 	return slices.DeleteFunc(interacting, func(other once.Entry[dose]) bool { return c.accepts(other.Tag) })
 }
 
-func (c course) accepts(drug string) bool { return slices.Contains(c.Tally.GetAccepted(), drug) }
+func (c *course) accepts(drug string) bool { return slices.Contains(c.Tally.GetAccepted(), drug) }
 
 // maxAccepted bounds a course. Any further drug needs an override for each dose.
 const maxAccepted = 32
 
 // count adds the order's dose to its course. If it overrides an interaction, that lasts for the drug that the pharmacist was told of.
-func (c course) count(t *once.Task, o order) {
+func (c *course) count(t *once.Task, o *order) {
 	if o.prescription == "" {
 		return
 	}
 	tally := c.Tally
-	tally.Doses++
-	tally.LatestMs = withDose(tally.LatestMs, t.AdmittedAt().UnixMilli())
+	addToCourse(tally, t.AdmittedAt())
 	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
 		tally.Accepted = append(tally.Accepted, other)
 	}

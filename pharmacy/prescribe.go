@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/settings"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -73,6 +74,8 @@ type Prescription struct {
 	Why        string `json:"why,omitempty"`
 	// HeldSinceRestore is set if only a restore holds it. Terms or a status as of that time or later end that.
 	HeldSinceRestore time.Time `json:"held_since_restore,omitzero"`
+	// Discharged says that its patient's discharge has stopped it.
+	Discharged bool `json:"discharged,omitempty"`
 	// Doses counts those that have been released under it.
 	Doses int64 `json:"doses"`
 	// Unsettled says that it is held or stopped, but that a dose may yet leave: its cabinet call is out or in doubt.
@@ -82,6 +85,8 @@ type Prescription struct {
 	Revision uint64 `json:"revision"`
 	Moves    uint64 `json:"moves,omitempty"`
 	Position uint64 `json:"position"`
+	// Created is set in the answer to its first message.
+	Created bool `json:"-"`
 }
 
 // A Change is one message about a prescription: its Terms, its Status, or both, which then take effect together.
@@ -89,6 +94,12 @@ type Change struct {
 	Hospital, ID string
 	Terms        *Terms
 	Status       *Status
+	// Patients has each number that the message may know its patient by. Unless it is empty, the prescription's must be among them.
+	Patients []string
+	// OnlyIfPrescribed says that it changes nothing unless the prescription has terms.
+	OnlyIfPrescribed bool
+	// UnlessOrdered says that a door is to send it only once it has found that no order has the id.
+	UnlessOrdered bool
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -115,18 +126,19 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	}
 	revision.Wait = wait
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
-	if errors.Is(err, once.ErrTooNew) {
-		err = &once.ConflictError{Why: "as_of is too far ahead"}
-	}
 	if err != nil {
-		return nil, err
+		return nil, tooFarAhead("as_of", err)
 	}
 	return ShowPrescription(c.Hospital, c.ID, reading), nil
 }
 
 // Revision returns the change as a cell takes it, or a *once.FieldError.
 func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
-	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Change: &stored.Prescription{}, Roles: c.roles()}
+	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Roles: c.roles()}
+	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed}
+	for _, patient := range c.Patients {
+		r.Change.Patients = append(r.Change.Patients, asParticular(patient))
+	}
 	if err = once.CheckName("prescription", c.ID); err == nil && c.Terms == nil && c.Status == nil {
 		err = &once.FieldError{Field: "body", Problem: "has neither terms nor a status"}
 	}
@@ -161,12 +173,13 @@ func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, i
 
 // ShowPrescription returns what a door shows of a reading.
 func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescription, stored.Course]) *Prescription {
-	said, status := r.Terms.Status, statusOf(r.Terms, r.RestoredAt)
+	said, status := r.Terms.Status, statusOf(r.Filed)
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
 		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
+		Created: r.Revised && r.Revision == 1,
 	}
-	if status != said.GetKind() {
+	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt
 	}
 	if t := r.Terms.Terms; t != nil {
@@ -176,7 +189,7 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 }
 
 const (
-	maxEarlyS = 7200
+	maxEarlyS = int64(settings.MaxEarly / time.Second)
 	maxEveryS = int64(maxCourse / time.Second)
 )
 

@@ -69,6 +69,12 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Request.isMovement() {
+		if r.Request.asMovement().Kind != Taken {
+			return nil, once.ErrNotFound
+		}
+		return showMovement(r).AsRecord(), nil
+	}
 	origins := []Origin{r.Request.origin}
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
@@ -185,14 +191,23 @@ func (s Service) doses(ctx context.Context, grant once.Grant, query once.Query) 
 	if err != nil {
 		return nil, err
 	}
-	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(reading.Value))}
-	for i, entry := range reading.Value {
-		answer.Doses[i] = Dose{entry.ID, entry.Tag, entry.Value.quantity, entry.Value.orderedAt, entry.AdmittedAt}
-	}
-	return answer, nil
+	return ShowDoses(reading), nil
 }
 
-// ExtraDoses returns a record for each of a patient's recent doses that its order's own does not show.
+// A ChartLine is a dose, or something that has come off one.
+type ChartLine = once.Entry[dose]
+
+// ShowDoses returns what a door shows of a chart.
+func ShowDoses(reading once.Reading[[]ChartLine]) *Doses {
+	left := whatIsLeft(reading.Value)
+	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(left))}
+	for i, entry := range left {
+		answer.Doses[i] = Dose{entry.ID, entry.Tag, entry.Value.quantity, entry.Value.orderedAt, entry.AdmittedAt}
+	}
+	return answer
+}
+
+// ExtraDoses returns a record for each of a patient's recent doses that no order's own shows.
 func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
 	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
 	if err != nil {
@@ -200,9 +215,23 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	}
 	query.SoFar = true // An incident charts its dose at once, and an order that waits has none to add.
 	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
+	ids := []string{patient}
+	if slices.ContainsFunc(found, func(r *once.Record[order]) bool { return r != nil && r.Request.patient != patient }) {
+		subject, err := s.ReadSubject(ctx, grant, query)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, subject.Linked...)
+	}
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {
-		if !shown[entry.ID] && showsDose(found[i], patient, entry) {
+		if once.IsFact(entry.ID) {
+			if found[i] != nil && entry.Value.of == "" {
+				records = append(records, showMovement(found[i]).AsRecord())
+			}
+			continue
+		}
+		if !shown[entry.ID] && showsDose(found[i], ids, entry) {
 			shown[entry.ID] = true
 			continue
 		}
@@ -215,9 +244,9 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 }
 
 // showsDose compares the orders too, since after a restore another may have taken the id.
-func showsDose(r *once.Record[order], patient string, entry once.Entry[dose]) bool {
+func showsDose(r *once.Record[order], ids []string, entry once.Entry[dose]) bool {
 	return r != nil && saysReleased(r.Reply(cabinet)) &&
-		r.Request.patient == patient && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
+		slices.Contains(ids, r.Request.patient) && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
 }
 
 func (s Service) chartOf(grant once.Grant, hospital, patient string, wait time.Duration) (once.Query, error) {

@@ -10,19 +10,28 @@ import (
 type Status struct {
 	Name     string `json:"name"`
 	Cell     string `json:"cell"`
-	Role     string `json:"role"` // "leader", "follower" or "recovering"
+	Role     string `json:"role"` // "leader", "follower", "recovering" or "spare"
 	InFlight int    `json:"in_flight"`
 	InDoubt  int    `json:"in_doubt"`
 	// Incidents counts the cell's open ones.
 	Incidents int `json:"incidents"`
 	// Halt, unless empty, says why the cell serves nobody until its operator acts.
 	Halt string `json:"halt,omitempty"`
+	// Trusted says that its disk is known to be current.
+	Trusted bool `json:"trusted"`
 	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
 	DiskLoss string `json:"disk_loss,omitempty"`
 	// DiskAgeMS is how long ago its data folder was begun, restored or converted.
 	DiskAgeMS int64 `json:"disk_age_ms"`
+	Room      Room  `json:"room"`
+	// DisksFull says that the cell refuses new tasks, since fewer than three replicas have room to spare.
+	DisksFull bool `json:"disks_full,omitempty"`
 	// Fence is nil unless the cell has forgotten something.
 	Fence *Fence `json:"fence,omitempty"`
+	// Waiting is nil unless some tenants are not served until the cell is given the action logs of those instances.
+	Waiting *struct {
+		Without []string `json:"without"`
+	} `json:"waiting,omitempty"`
 	// Serving says whether it would take a task now.
 	Serving bool `json:"serving"`
 	// SyncMS is how long a write of its log now takes.
@@ -42,13 +51,35 @@ type Status struct {
 	Versions Versions `json:"versions"`
 }
 
+// Room is what is left of a replica's disk.
+type Room struct {
+	// State is "ample", "low" or "full". A full disk has less free than SpareBytes.
+	State      string `json:"state"`
+	FreeBytes  uint64 `json:"free_bytes"`
+	SpareBytes uint64 `json:"spare_bytes"`
+}
+
 // Demand estimates the tasks a second that a replica has been sent lately, with resends and those that it refused.
 type Demand struct {
 	Rate int `json:"rate"`
 	// Busiest has the rates of the few tenants that sent most.
 	Busiest map[string]int `json:"busiest,omitempty"`
+	// Refused has the few that got most 429s.
+	Refused []Refused `json:"refused,omitempty"`
 	// Overloaded says that the replica has just had more than its cell could take.
 	Overloaded bool `json:"overloaded,omitempty"`
+}
+
+// Refused counts one tenant's 429s of one cause, in the last five seconds.
+type Refused struct {
+	Tenant string `json:"name"`
+	Cause  string `json:"cause"`
+	Count  int    `json:"count"`
+}
+
+// IsForRoom reports whether an emptier cell might have taken those tasks.
+func (r Refused) IsForRoom() bool {
+	return r.Cause == "cell_full" || r.Cause == "overload" || r.Cause == "queue_full"
 }
 
 // Failing counts the tasks that have ended lately, with the reason of the latest that failed.

@@ -309,6 +309,237 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/patients/{patient}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    get:
+      operationId: getPatient
+      summary: Read a patient's other ids and discharges
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: Any id has one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Patient"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/same-as/{same_as}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+      - {name: same_as, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: linkPatients
+      summary: Take two ids for one patient
+      description: |
+        Role: ordering or pharmacist. Links have no direction, and are transitive. One that a pharmacist has undone
+        since its as_of stays so, and linked is then false.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+      responses:
+        "200":
+          description: It is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "202":
+          description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "422":
+          description: as_of is over 5 minutes ahead, or it would join over 32 ids. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    delete:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: unlinkPatients
+      summary: Undo the link between just these two ids
+      description: |
+        Role: pharmacist. Each id keeps its own doses, and both keep their discharges.
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+      responses:
+        "200":
+          description: It is undone. Other links may still join the two.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "202":
+          description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "404":
+          description: They are not linked.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: They are linked only by way of others.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getLinkage
+      summary: Read how two ids are linked
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: They are one patient.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
+        "404":
+          description: They are not linked.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/discharges/{visit}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+      - {name: visit, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: dischargePatient
+      summary: End a visit
+      description: |
+        Role: ordering or pharmacist. It stops each prescription that starts before at, and cancels each waiting order
+        that is dated before it, whenever those come. Nothing takes it back.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Discharge"}}}
+      responses:
+        "200":
+          description: No dose leaves for those.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "202":
+          description: It is stored, but one of their cabinet calls is out or in doubt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "422":
+          description: at is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getDischarge
+      summary: Read a discharge
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: It is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discharged"}}}
+        "404":
+          description: There is no such discharge.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/movements/{movement}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - {name: movement, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      operationId: reportMovement
+      summary: Record what a cabinet reports
+      description: |
+        Role: ordering. No rule rejects it, it never fails, and it never calls the cabinet. Sending it again is safe.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Movement"}}}
+      responses:
+        "200":
+          description: It is recorded.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "202":
+          description: It is stored, and waits for its calls or for the order that it names.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "422":
+          description: The id is taken by a different movement, or at is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getMovement
+      summary: Read a movement
+      description: |
+        Role: reading.
+      responses:
+        "200":
+          description: Its record, in any state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovementRecord"}}}
+        "404":
+          description: There is no such movement, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/ledger:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+    get:
+      parameters:
+        - {name: from, in: query, description: "The earliest admission.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: "The first admission that is left out.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: cabinet, in: query, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: drug, in: query, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: controlled, in: query, schema: {type: boolean, enum: [true]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: "The next of the page before.", schema: {type: string}}
+      operationId: getLedger
+      summary: Page through each bin's releases and movements
+      description: |
+        Role: reading. Lines go bin by bin, and within a bin in the serial order. Each page reads all the records of its time.
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ledger"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/stream:
     post:
       operationId: streamOrders
@@ -574,6 +805,7 @@ paths:
       description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
         - {name: system, in: query, required: true, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
+        - {name: narrow, in: query, description: "Hospitals, with spaces between them, or none. The page may then leave out all others but those that have ever had the instance.", schema: {type: string}}
         - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:
@@ -623,7 +855,7 @@ paths:
     get:
       operationId: getStatus
       summary: Read this replica's own view
-      description: Any token.
+      description: Any token. A spare asks for none.
       responses:
         "200":
           description: The view.
@@ -631,6 +863,28 @@ paths:
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Again"}
+
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Read how many of each hospital's orders this replica has just answered, for `unidose balance`
+      description: "Role: admin, of every hospital. Resends count. Over a few hundred a second, the counts are estimates."
+      responses:
+        "200":
+          description: The counts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seconds, taken, refused]
+                properties:
+                  seconds: {type: integer, description: How long they are for.}
+                  taken: {type: object, additionalProperties: {type: integer}, description: "The answers that were no 429, by hospital."}
+                  refused: {$ref: "#/components/schemas/Refused"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
 
   /v1/acts:
     get:
@@ -923,6 +1177,8 @@ paths:
         - $ref: "#/components/parameters/After"
         - {name: swept_after, in: query, schema: {type: string}, description: The last key of stored state that earlier pages have covered.}
         - {name: parked_after, in: query, schema: {type: integer}, description: How far earlier pages have come in the hospital's queue of deferred orders.}
+        - {name: event_log, in: query, schema: {type: integer}, description: The name of the log that earlier pages' events came from.}
+        - {name: events_after, in: query, schema: {type: integer}, description: How far they have come in that.}
       responses:
         "200":
           description: The protobuf JSON of a Page, of internal/core/wire.
@@ -991,7 +1247,7 @@ components:
 
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
-    OrderID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}(~o)*$", description: "An override's ends in ~o. No order can be placed under such an id."}
+    OrderID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}(~m|(~o)*)$", description: "An override's ends in ~o, and a movement's in ~m. No order can be placed under such an id."}
     Why:
       type: object
       required: [why]
@@ -1064,11 +1320,138 @@ components:
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
+        discharged: {type: boolean, description: Its patient's discharge has stopped it.}
         doses: {type: integer, description: How many have been released under it.}
         unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
         revision: {type: integer, description: Counts its changes.}
         position: {type: integer, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer}
+    Link:
+      type: object
+      required: [as_of, why]
+      additionalProperties: false
+      properties:
+        as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string, minLength: 1, maxLength: 1000}
+    Linkage:
+      type: object
+      description: as_of, why and by are those of the link between just these two, or of its undoing.
+      required: [hospital, patient, same_as, linked, ids]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        same_as: {$ref: "#/components/schemas/ID"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string}
+        by: {type: string}
+        linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
+        ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    Discharge:
+      type: object
+      required: [at]
+      additionalProperties: false
+      properties:
+        at: {$ref: "#/components/schemas/Time"}
+    Discharged:
+      type: object
+      required: [hospital, patient, visit, at]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        visit: {$ref: "#/components/schemas/ID"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {type: string}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    Patient:
+      type: object
+      required: [hospital, patient, ids, links, discharges]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        links: {type: array, items: {$ref: "#/components/schemas/Linkage"}}
+        discharges: {type: array, items: {$ref: "#/components/schemas/Discharged"}}
+        unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+    MovementKind: {type: string, enum: [taken, returned, wasted]}
+    Effect: {type: string, enum: [new_dose, same_dose, came_off, none], description: What a movement has done to the patient's doses.}
+    Movement:
+      type: object
+      required: [kind, patient, cabinet, drug, quantity, at, by]
+      additionalProperties: false
+      properties:
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+    MovementRecord:
+      type: object
+      required: [hospital, movement, kind, patient, cabinet, drug, quantity, at, by, state, cell, position, admitted_at, replies]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/ID"}
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        state: {type: string, enum: [pending, in_doubt, recorded]}
+        effect: {$ref: "#/components/schemas/Effect"}
+        cell: {type: string}
+        position: {type: integer}
+        moves: {type: integer}
+        admitted_at: {$ref: "#/components/schemas/Time"}
+        placed_by: {type: string}
+        raised: {type: array, items: {type: string}, description: The kind of each incident that it has raised.}
+        replies: {type: object, additionalProperties: {$ref: "#/components/schemas/Reply"}}
+    MovementParts:
+      type: object
+      description: Only what is of a movement has these. Its ordered_at is then when that happened.
+      required: [kind]
+      properties:
+        kind: {$ref: "#/components/schemas/MovementKind"}
+        witness: {$ref: "#/components/schemas/By"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+    Ledger:
+      type: object
+      required: [lines]
+      properties:
+        lines: {type: array, items: {$ref: "#/components/schemas/LedgerLine"}}
+        next: {type: string, description: The last page has none.}
+    LedgerLine:
+      type: object
+      required: [cabinet, drug, kind, order_id, patient, quantity, at, admitted_at, position, controlled]
+      properties:
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        kind: {type: string, enum: [released, taken, returned, wasted]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        of: {$ref: "#/components/schemas/OrderID"}
+        effect: {$ref: "#/components/schemas/Effect"}
+        patient: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        at: {$ref: "#/components/schemas/Time"}
+        admitted_at: {$ref: "#/components/schemas/Time"}
+        by: {$ref: "#/components/schemas/By"}
+        witness: {$ref: "#/components/schemas/By"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        moves: {type: integer}
+        position: {type: integer}
+        controlled: {type: boolean, description: "It is true also of a movement that the formulary has not been heard on."}
+        entry: {type: integer, description: "The register's."}
+        remaining: {type: integer, description: "The cabinet's word after a release."}
+        skip: {type: integer, description: "How much less that is than the lines since the bin's last release explain. After a refill it is negative."}
     OrderLine:
       type: object
       required: [hospital, order_id, body]
@@ -1101,6 +1484,8 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
+        effect: {$ref: "#/components/schemas/Effect"}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
@@ -1108,7 +1493,7 @@ components:
         admission: {type: integer, description: Its number among the orders that the cell has admitted.}
         position: {type: integer, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
         moves: {type: integer, format: int64, description: "Rises with each move of its hospital between cells, jumps after a restore, and is absent if 0. A hospital's serial order is by this, and then by position."}
-        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed, unexplained]}
+        state: {type: string, enum: [pending, in_doubt, recorded, dispensed, rejected, failed, unexplained]}
         reason:
           type: string
           description: |
@@ -1204,6 +1589,7 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
@@ -1230,7 +1616,9 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault,
+          unknown_dose, other_dose, more_than_left, unwitnessed_waste, unknown_price, calls_not_made]}
+        raised: {type: boolean, description: A movement raised it. No call went wrong.}
         call: {type: string}
         instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
         system: {$ref: "#/components/schemas/System"}
@@ -1242,6 +1630,7 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         at: {$ref: "#/components/schemas/Time"}
@@ -1316,6 +1705,7 @@ components:
                 type: array
                 description: Calls that it saw performed, by hashes of their ids and of their instances' names.
                 items: {type: object, properties: {call: {type: string}, instance: {type: integer}, at_us: {type: integer}}}
+        narrowed: {type: boolean, description: Some hospitals are left out.}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:
@@ -1336,10 +1726,10 @@ components:
       required: [id, kind, at, hospital, order_id]
       properties:
         id: {type: string, description: The same whenever the event is repeated.}
-        kind: {type: string, description: "released, rejected, failed or incident. Pass over any other."}
+        kind: {type: string, description: "released, rejected, failed, movement or incident. Pass over any other."}
         at: {$ref: "#/components/schemas/Time"}
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         override: {$ref: "#/components/schemas/OrderID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
@@ -1348,6 +1738,7 @@ components:
         ordered_at: {$ref: "#/components/schemas/Time"}
         namespace: {type: string}
         prescription: {$ref: "#/components/schemas/ID"}
+        movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}
@@ -1374,10 +1765,28 @@ components:
         name: {type: string}
         cell: {type: string}
         zone: {type: string}
-        role: {type: string, enum: [leader, follower, recovering]}
+        role: {type: string, enum: [leader, follower, recovering, spare]}
+        machine: {type: string, description: "In a cell with spares, the node that answers. Its name is the replica's that it holds, if any."}
+        holders:
+          type: object
+          description: In such a cell. Of two, the later has the higher restored_ms, or else the higher version.
+          properties:
+            restored_ms: {type: integer, format: int64}
+            version: {type: integer}
+            machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
+        spares_ready: {type: array, items: {type: string}}
+        irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
+        disk_full: {type: boolean, description: "A spare has no room to spare, and so takes no name."}
+        keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
+        waiting:
+          type: object
+          description: Present while some hospitals get 503, because the cell was unfenced without an action log.
+          required: [without]
+          properties:
+            without: {type: array, items: {type: string}, description: The instances whose logs were missing.}
         fence:
           type: object
           description: Present while the cell is fenced, because a witness remembers something that it has forgotten.
@@ -1397,6 +1806,16 @@ components:
                   position: {type: integer}
                   at: {type: string, format: date-time}
         disk_age_ms: {type: integer, format: int64, description: "How long ago its data folder was begun, restored or converted."}
+        room:
+          type: object
+          description: What is left of its disk. Below low_bytes it warns, and below spare_bytes it has no room to spare.
+          required: [state, free_bytes, low_bytes, spare_bytes]
+          properties:
+            state: {type: string, enum: [ample, low, full]}
+            free_bytes: {type: integer, format: int64}
+            low_bytes: {type: integer, format: int64}
+            spare_bytes: {type: integer, format: int64}
+        disks_full: {type: boolean, description: "The cell answers new orders with 429, since fewer than three replicas have room to spare."}
         disk_loss:
           type: string
           enum: [set_aside, blank, rolled_back]
@@ -1451,6 +1870,7 @@ components:
           properties:
             rate: {type: integer}
             busiest: {type: object, additionalProperties: {type: integer}, description: The rates of the five hospitals that sent most.}
+            refused: {$ref: "#/components/schemas/Refused"}
             overloaded: {type: boolean, description: The replica has just had more than its cell could take.}
         stalls:
           type: array
@@ -1463,6 +1883,16 @@ components:
               peer: {type: string, description: The other end of a link.}
               began: {type: string, format: date-time}
               ms: {type: integer}
+    Refused:
+      type: array
+      description: The 429s of the last five seconds, by hospital and cause, the most first. A status has only five.
+      items:
+        type: object
+        required: [name, cause, count]
+        properties:
+          name: {type: string}
+          cause: {type: string}
+          count: {type: integer}
     Problem:
       type: object
       description: RFC 9457.
@@ -1478,8 +1908,8 @@ components:
           description: >-
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
-            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead,
-            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
+            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. disk_full: fewer than three replicas have room to spare. A 422 has too_early if ordered_at is too far ahead,
+            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system, or one's mapping does not send a movement's kind:
             a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
-          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, too_old, unserved, already_closed]
+          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, disk_full, too_early, too_old, unserved, already_closed]
         order: {$ref: "#/components/schemas/Record"}

@@ -15,23 +15,31 @@ import (
 // sameMoment is how far after MSH-7 a start time is still "now" in any time zone.
 const sameMoment = 5 * time.Minute
 
-// readDate never dates an order by MSH-7, which an interface engine renews with each resend.
-func (r *reading) readDate() {
+func (r *reading) readSent() {
 	r.sent = valueOf(r.scope.Header(), 7).String()
 	var err error
 	if r.sentAt, _, err = er7.ParseSpan(r.sent, time.UTC); err != nil && r.sent != "" {
 		r.Malformed("MSH-7", err.Error())
 	}
-	text, name := r.text(ownDate), r.site.sources[ownDate].name
-	if text == "" {
+}
+
+// readDate never dates an order by MSH-7, which an interface engine renews with each resend.
+func (r *reading) readDate() {
+	r.readSent()
+	if text, name := r.text(ownDate), r.site.sources[ownDate].name; text != "" {
+		r.order.OrderedAt = r.moment(name, text)
+	} else if r.Kind() != intake.Prescription { // Its as_of will do.
 		r.Undated(name)
-		return
 	}
-	orderedAt, err := er7.ParseTime(text, r.zoneOf(name, text))
+}
+
+// moment reads a time that dates a message.
+func (r *reading) moment(name, text string) string {
+	at, err := er7.ParseTime(text, r.zoneOf(name, text))
 	if err != nil {
 		r.Malformed(name, err.Error())
 	}
-	r.order.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
+	return at.UTC().Format(time.RFC3339Nano)
 }
 
 // sendersClockNS returns MSH-7, or zero if the message has none.
@@ -44,6 +52,10 @@ func (r *reading) sendersClockNS() int64 {
 }
 
 func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
+
+func (r *reading) lacksZone(text string) bool {
+	return r.zone == nil && !hasOffset(r.sent) && !hasOffset(text)
+}
 
 // zoneOf returns the zone in which to read a time that may have no offset. HL7 makes MSH-7's
 // offset the message's. If that is the site's own at the moment of sending, the site's zone
@@ -72,7 +84,7 @@ func (r *reading) span(f field) (first, last time.Time) {
 	first, last, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
 	if err != nil {
 		r.Malformed(f.where, err.Error())
-	} else if r.zone == nil && !hasOffset(r.sent) && !hasOffset(f.String()) {
+	} else if r.lacksZone(f.String()) {
 		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site")
 	}
 	return first, last
@@ -112,7 +124,7 @@ func (r *reading) end(f field) {
 // timing reads a field of the type TQ.
 func (r *reading) timing(f field) {
 	for number, part := range f.Parts() {
-		timingComponents.of(number).apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
+		r.ruleFor("TQ", number, timingComponents.of(number)).apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
 	}
 }
 

@@ -44,6 +44,48 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Discharged {
+		i--
+		if m.Discharged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FirstStartNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStartNs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.OnlyIfPrescribed {
+		i--
+		if m.OnlyIfPrescribed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.Patients) > 0 {
+		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Patients[iNdEx])
+			copy(dAtA[i:], m.Patients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patients[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.LastEndNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEndNs))
 		i--
@@ -334,6 +376,21 @@ func (m *Prescription) SizeVT() (n int) {
 	if m.LastEndNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEndNs))
 	}
+	if len(m.Patients) > 0 {
+		for _, s := range m.Patients {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.OnlyIfPrescribed {
+		n += 3
+	}
+	if m.FirstStartNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStartNs))
+	}
+	if m.Discharged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -564,6 +621,101 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Patients = append(m.Patients, stringValue)
+			iNdEx = postIndex
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfPrescribed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfPrescribed = bool(v != 0)
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStartNs", wireType)
+			}
+			m.FirstStartNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStartNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discharged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Discharged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

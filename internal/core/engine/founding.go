@@ -15,6 +15,7 @@ const BlankDisks = "all that it had before its disks were blank"
 
 // demandCharter is for the entry that founds the cell.
 func (e *Engine) demandCharter(entry *wire.Entry) {
+	e.state.FoundingNonce = e.state.Lineage.Stretch
 	if entry.Unchartered {
 		e.raiseFence(&wire.Testimony{Witness: BlankDisks, Point: &wire.Point{Cell: e.cell}})
 	}
@@ -30,7 +31,8 @@ func (e *Engine) acceptAsNew() error {
 	case e.state.Replay != nil:
 		return errors.New("the cell is not new: a replay has begun, so run unfence again")
 	}
-	e.state.Fence, e.state.Horizon = nil, nil
+	e.state.Fence = nil
+	e.horizon.Drop()
 	e.setHalt(Fenced, false)
 	return nil
 }

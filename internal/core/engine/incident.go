@@ -15,13 +15,16 @@ import (
 // incidentSweepTicks is how often old incidents are looked for.
 const incidentSweepTicks = 64
 
-const haltIncidents = "incidents"
+// HaltIncidents is the reason why a cell is halted while it has too many open incidents.
+const HaltIncidents = "incidents"
 
 // raise opens an incident, unless the same proof has come before.
 func (e *Engine) raise(incident *wire.Incident) {
 	if e.incidents.Open(incident, e.state.NowMs) {
 		e.table.Digest.Add(incident.Id, incident.Truth)
-		e.events.TellIncident(incident)
+		if !incident.Stray { // The tenant's cell tells of that, or this one if it comes back first.
+			e.events.TellIncident(incident)
+		}
 		e.amend(incident)
 		e.incidentsChanged(incidents.TenantOf(incident))
 	}
@@ -41,27 +44,8 @@ func (e *Engine) limitIncidents() {
 	if tooMany {
 		distrusted = e.incidents.Culprits()
 	}
-	if slices.ContainsFunc(distrusted, e.directory.servesAll) {
-		distrusted = nil
-	}
-	if !slices.Equal(distrusted, e.state.Distrusted) {
-		e.state.Distrusted = distrusted
-		e.wakeAll()
-	}
-	e.setHalt(haltIncidents, tooMany && distrusted == nil)
-}
-
-func (d *directory) servesAll(label string) bool {
-	in := d.labelled(label)
-	return in != nil && in.servesAll()
-}
-
-// needsDistrusted reports whether one of the tenant's instances is distrusted.
-func (e *Engine) needsDistrusted(tenant string) bool {
-	return len(e.state.Distrusted) > 0 && slices.ContainsFunc(e.directory.routeOf(tenant), func(in *instance) bool {
-		_, found := slices.BinarySearch(e.state.Distrusted, in.label)
-		return found
-	})
+	confined := e.pool.Distrust(distrusted)
+	e.setHalt(HaltIncidents, tooMany && !confined)
 }
 
 func (e *Engine) expireIncidents() {

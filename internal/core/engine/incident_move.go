@@ -18,6 +18,9 @@ func (e *Engine) Relays(shim string) []*wire.Relay {
 func (e *Engine) amendArrived(tenant string) {
 	for _, incident := range e.incidents.All() {
 		if incidents.TenantOf(incident) == tenant {
+			if incident.Stray {
+				e.events.TellIncident(incident)
+			}
 			e.amend(incident)
 		}
 	}
@@ -29,7 +32,7 @@ func (e *Engine) amendArrived(tenant string) {
 // comes again.
 func (e *Engine) relayedReply(reply *wire.Reply) Refusal {
 	a, made := e.findAttempt(reply.Call)
-	if !made || e.boundCall(reply.Call).exists() || !e.hasBeenIn(a.task, reply.RelayedBy) || e.incidents.RoomForEvidence(a.task.Tenant) != nil {
+	if !made || e.boundCall(reply.Call).exists() || !e.hasBeenIn(a.Task, reply.RelayedBy) || e.incidents.RoomForEvidence(a.Task.Tenant) != nil {
 		return Accepted
 	}
 	return e.lateReply(reply)

@@ -11,7 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/table"
+	"larchfield.example/unidose/internal/core/engine/tenants"
+	"larchfield.example/unidose/internal/core/engine/text"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -97,9 +100,10 @@ func randomTask(random *rand.Rand, calls int) *wire.Task {
 func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 	const calls = usualCalls + 2
 	e := &Engine{
-		table: &table.Table{}, directory: &directory{}, tasks: newFlight(calls), tenants: newTenants(), names: newNames(),
+		table: &table.Table{}, pool: instances.New(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), names: text.NewNames(),
 		calls: make([]declaredCall, calls), callNames: "a b c d e f",
 	}
+	e.tenants = tenants.New(&e.pool, e.isNative)
 	for i := range e.calls {
 		e.calls[i].index = i
 	}
@@ -113,23 +117,5 @@ func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 		}
 		e.tasks.removed = append(e.tasks.removed, task.slot) // The next gets its memory.
 		e.tasks.freeRemoved()
-	}
-}
-
-func TestOnlyIdleTenantsAreDropped(t *testing.T) {
-	e := &Engine{directory: &directory{}, tenants: newTenants()}
-	const busy = 100
-	for n := range 3 * maxIdleTenants {
-		if load := e.loadOf(fmt.Sprint(n)); n%busy == 0 {
-			load.tasks = n + 1
-		}
-	}
-	for n := range 3 * maxIdleTenants {
-		if held := e.heldBy(fmt.Sprint(n)); (held == n+1) != (n%busy == 0) {
-			t.Fatalf("tenant %d has %d tasks", n, held)
-		}
-	}
-	if kept := e.tenants.loads.Len(); kept > maxIdleTenants+2*(3*maxIdleTenants/busy+1) {
-		t.Errorf("%d tenants are kept", kept)
 	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
@@ -30,7 +31,7 @@ func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
 	before := e.progressOf(TenantOf(step))
 	refusal := e.takeStep(step)
 	if e.progressOf(TenantOf(step)) != before {
-		e.fileAct(actOf(step))
+		e.acts.File(actOf(step))
 	}
 	return refusal
 }
@@ -49,6 +50,10 @@ func actOf(step *wire.MoveStep) *wire.Act {
 
 func (e *Engine) takeStep(step *wire.MoveStep) Refusal {
 	if e.Halt() != "" && !e.takesInReplay(step) {
+		return Halted
+	}
+	isNews := step.GetLearn() != nil || step.GetUndo() != nil || step.GetCopy().GetAgain()
+	if !isNews && barsMove(e, TenantOf(step)) {
 		return Halted
 	}
 	switch kind := step.GetKind().(type) {
@@ -76,14 +81,14 @@ func acceptedIf(inStep bool) Refusal {
 }
 
 // BlankPage begins the next page of a move, which a view of this same moment must Fill.
-func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) *wire.Page {
-	return e.copier.BlankPage(tenant, after, sweptAfter, parkedAfter)
+func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) *wire.Page {
+	return e.copier.BlankPage(tenant, after, sweptAfter, parkedAfter, eventsAfter)
 }
 
 // work is a homes.Work and a transfer.Host.
 type work struct{ e *Engine }
 
-func (w work) InFlight(tenant string) int   { return w.e.heldBy(tenant) }
+func (w work) InFlight(tenant string) int   { return w.e.tenants.HeldBy(tenant) }
 func (w work) InDoubt(tenant string) uint64 { return w.e.inDoubtOf(tenant) }
 func (w work) Fence(home *wire.Home)        { w.e.fenceForLostMove(home) }
 
@@ -93,6 +98,13 @@ func (w work) CanResume(task *wire.Task) bool              { return w.e.canResum
 func (w work) IsPastFailing(task *wire.Task) bool          { return w.e.isPastFailing(task) }
 func (w work) Amend(incident *wire.Incident)               { w.e.amend(incident) }
 func (w work) Replaying() bool                             { return w.e.Replaying() }
+
+func (w work) Busy() (tenants []string) {
+	for task := range w.e.allTasks() {
+		tenants = append(tenants, task.tenantName())
+	}
+	return tenants
+}
 
 func (w work) Stored(tenant, id string) ondisk.Stored {
 	_, at := w.e.locate(taskKey{tenant, id})
@@ -104,9 +116,11 @@ func (w work) Place(tenant string) uint64 {
 	return w.e.state.LastPosition
 }
 
+func (w work) Listed(native *wire.Tenancy) { w.e.events.BeginRuns(native, &w.e.table.Entries.Reader) }
+
 func (w work) Left(tenant string) {
 	w.e.incidents.HandOver(tenant)
-	w.e.dateParked(tenant)
+	w.e.queues.Date(tenant, w.e.state.NowMs)
 	w.e.queues.Leave(tenant) // They are the destination's to bill.
 }
 
@@ -117,7 +131,11 @@ func (w work) Arrived(home *wire.Home) {
 
 func (w work) Discard(tenant string) {
 	w.e.discardTasks(tenant)
-	w.e.queues.Leave(tenant)
+	for _, queue := range slices.Clone(w.e.queues.All()) {
+		if w.e.homes.IsOrFollows(queue.Tenant, tenant) {
+			w.e.queues.Leave(queue.Tenant)
+		}
+	}
 }
 
 // TenantOf returns the tenant that a step is about.
@@ -145,12 +163,16 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
-		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull, Waits: barsMove(e, tenant),
 	}
-	for instance := range e.InstancesOf(tenant) {
-		standing.Instances = append(standing.Instances, instance.Label())
-		if in := instance.in; !in.Open && !e.mayDefer(in.system) {
-			standing.ClosedSystems = append(standing.ClosedSystems, in.label)
+	for _, in := range e.pool.RouteOf(tenant) {
+		if in.IsNobody() {
+			continue
+		}
+		standing.Instances = append(standing.Instances, in.Label)
+		if !in.Open && !e.pool.MayDefer(in.Of) {
+			standing.ClosedSystems = append(standing.ClosedSystems, in.Label)
 		}
 	}
 	return wire.Marshal(standing)

@@ -33,7 +33,7 @@ func (t liveTask) takePosition() {
 // count with their positions instead.
 func (e *Engine) placeTasksOf(tenant string) {
 	for task := range e.allTasks() {
-		if task.tenantName() == tenant && e.state.Fence == nil {
+		if e.homes.IsOrFollows(task.tenantName(), tenant) && e.state.Fence == nil && !task.waits() {
 			task.takePosition()
 		}
 	}
@@ -60,5 +60,5 @@ func (e *Engine) rejoinLanes() {
 // commutes reports whether the call's reply is the same wherever its task stands in the
 // serial order: it is in no lane, and no task changes its system.
 func (c call) commutes() bool {
-	return c.spec.system.harmless && !c.hasLane
+	return c.spec.system.Harmless && !c.hasLane
 }

@@ -11,6 +11,8 @@ type rareTask struct {
 	Cancellation              *wire.Signature
 	Particulars               []string
 	NameEntry                 *wire.NameEntry
+	Raised                    []string
+	Subject                   *wire.Subject
 	Overriding                *wire.Overriding
 	RanAt                     *wire.Seat
 	BroughtBy                 uint64

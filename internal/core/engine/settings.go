@@ -15,7 +15,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {
 		return errors.New("a setting is missing or out of range, or records would not be kept for as long as they count")
 	}
-	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.state.Parking.Queues) > 0) {
+	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.queues.All()) > 0 || e.state.Waiting != nil) {
 		// The ordering decides which lanes a task joins.
 		if e.state.Fence == nil {
 			return errors.New("the ordering can change only while nothing is in flight or deferred")
@@ -26,10 +26,13 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 	if e.state.Replay != nil {
 		e.state.Replay = &wire.Replay{} // Its run chose what to pass over by the old retention, and must be repeated.
 	}
-	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
-		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
+	if e.state.WaitingReplay != nil {
+		e.state.WaitingReplay = &wire.Replay{}
 	}
-	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
+	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
+		e.ages.NoteShortening()
+	}
+	e.ages.NoteWindow(e.state.Settings.GetWindowMs())
 	if settings.WindowMs != e.state.Settings.GetWindowMs() {
 		e.pinWindows()
 	}

@@ -3,8 +3,9 @@ package engine
 import (
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/engine/forecast"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -19,9 +20,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
 	var tasks []liveTask
-	rota := e.rota(lagging)
+	rota := e.forecast.NextRota(lagging)
 	if e.Halt() == "" {
-		tasks = e.due(nowMS, rota)
+		tasks = slices.DeleteFunc(e.due(nowMS, rota), liveTask.waits)
 	}
 	blocked := blockedLanes{}
 	for _, task := range tasks {
@@ -34,8 +35,8 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		e.state.LaggingTicks++
 	} else {
 		e.state.Ticks++
-		for in := range e.awakeInstances() {
-			e.watch(in)
+		for in := range e.pool.Awake() {
+			e.pool.Watch(in)
 		}
 	}
 	for _, failure := range failures {
@@ -50,7 +51,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 				call.leavePlaceToOthers()
 				call.change(call.becomeInDoubt)
 				if task.Resumed != 0 {
-					call.instance().breaker.RestartDrain()
+					call.instance().Breaker.RestartDrain()
 				}
 			}
 			if call.lacksReply() {
@@ -65,15 +66,13 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	}
 	e.wakeAside()
 	e.reviewPauses()
-	e.reviewHolds()
-	if e.forgetCrossings(); !rota.onlyDeadlines {
-		e.countStranded(rota)
-		e.countExpectedReplies()
-		e.lullInstances()
+	e.pool.ReviewHolds()
+	if e.forecast.Tick(rota, e.countBehindDoubts); !rota.OnlyDeadlines {
+		e.pool.Lull()
 	}
-	e.reviewSwitchover()
+	e.pool.ReviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
-	e.reviewParked()
+	e.queues.Review(func(tenant string) uint64 { return e.homes.Tenancy(tenant).GetMove().GetVersion() })
 	e.expireIncidents()
 	e.dockets.Expire()
 	e.trail.Expire(expiriesPerTick, e.trailTime())
@@ -82,23 +81,22 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 // due lists, in order of admission, the tasks that the next tick can affect: those
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
-func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
+func (e *Engine) due(nowMS int64, rota forecast.Rota) (tasks []liveTask) {
 	tasks = e.pastTheirEnds(nowMS)
 	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.
 		}
-		if rota.hasTurn(task.Admission) || task.isDecided() || task.canFail() {
+		if rota.HasTurn(task.Admission) || task.isDecided() || task.canFail() {
 			tasks = append(tasks, task)
 		}
 	}
-	for in := range e.awakeInstances() {
-		if rota.onlyDeadlines {
+	for in := range e.pool.Awake() {
+		if rota.OnlyDeadlines {
 			break
 		}
-		passedOver := in.out.Len() > 0 && !rota.hasTurn(in.id) && e.strands(in)
-		for attempt := range in.out.All() {
-			if e.state.Ticks+1 >= attempt.DueTick && (attempt.DueTick != 0 || !passedOver) {
+		for attempt := range in.Out.Due(e.state.Ticks + 1) {
+			if attempt.DueTick != 0 || rota.HasTurn(in.ID) || !e.pool.Strands(in) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}
@@ -107,23 +105,12 @@ func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
 	return slices.Compact(tasks)
 }
 
-// toBlame reports whether a task that is late fails because of the system. An epoch that has
-// only just closed is no reason, since the cell's own outage closes them all. Nor is a silence
-// that is shorter than a call may take: the burst that follows such an outage can cause that.
-func (e *Engine) toBlame(in *instance) bool {
-	suspected := in.Open && in.breaker.IsOnlySuspected(e.timeAt(in))
-	return e.outOfReach(in) && (in.breaker.OnProbation() && !suspected || in.Phase() == outbound.Unopened)
-}
-
 // holdsOthersTooLong reports whether a call has been out for longer than an outage of half the deadline
 // would explain, and could take the tasks behind it to their deadlines. A task with no position has
 // none behind it, and so waits for all of its own: TCP may take as long again as a cut to deliver what it held.
 func (e *Engine) holdsOthersTooLong(c call) bool {
-	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.briefOutageTicks())
+	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.now.BriefOutageTicks())
 }
-
-// briefOutageTicks is half the deadline. An outage that is shorter fails no task.
-func (e *Engine) briefOutageTicks() uint64 { return uint64(e.timeToCallMS() / 2 / tickMS) }
 
 // overdue returns the failure of a task that has waited too long and may fail.
 func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outcome {
@@ -135,7 +122,7 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
 		if call := task.call(i); call.inDoubt() && (late || call.beyondHope() || !call.canBeSettled() && e.holdsOthersTooLong(call)) {
-			return call.instance().unavailable()
+			return unavailable(call.instance())
 		}
 	}
 	// A task is still woken if a halt ended in this very entry. It could then go on and
@@ -144,19 +131,21 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
-	switch awaited := e.instances[task.waitsForSystem]; {
+	switch awaited := e.pool.At(task.waitsForSystem); {
 	case task.isDecided() || !task.canFail():
 		return pending // Rules that are not deterministic went on after all.
-	case awaited != nil && e.toBlame(awaited):
-		return awaited.unavailable()
+	case awaited != nil && e.pool.ToBlame(awaited):
+		return unavailable(awaited)
 	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
 		return Outcome{planning.Failed, "blocked"}
 	}
 	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
-		if call := task.call(i); call.Stage == wire.Call_BOUND && e.toBlame(call.instance()) {
-			return call.instance().unavailable()
+		if call := task.call(i); call.Stage == wire.Call_BOUND && e.pool.ToBlame(call.instance()) {
+			return unavailable(call.instance())
 		}
 	}
 	return Outcome{planning.Failed, "deadline"}
 }
+
+const tickMS = present.TickMS

@@ -8,7 +8,10 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ages"
 	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -46,13 +49,13 @@ func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 // returns the request of the task that it is about, if that is known.
 func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	tenant, id, _ := callid.Parse(evidence.Call)
-	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless {
+	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless || e.isOfLostFact(evidence) {
 		return nil
 	}
 	// A replay has sorted the lines of a task that has not ended from those of earlier ones under its
 	// id. Any other line may be of one of those, and must then stop no call of this one.
 	held, atMS := e.held(tenant, id), e.timeOf(evidence)
-	sorted := held != nil && held.EndedMs == 0 && e.state.Replay != nil
+	sorted := held != nil && held.EndedMs == 0 && waiting.IsReplayed(e.state, tenant)
 	if held != nil && e.precedes(evidence, held) || !sorted && e.mayHaveExpired(tenant, evidence) {
 		return nil
 	}
@@ -61,7 +64,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	}
 	kind, call := planning.Unexplained, (*wire.Call)(nil)
 	if held != nil {
-		kind, call = incidents.VoidedButPerformed, callNamed(held, callid.Name(evidence.Call))
+		kind, call = incidents.VoidedButPerformed, ondisk.CallNamed(held, callid.Name(evidence.Call))
 		if call.GetStage() == wire.Call_ANSWERED {
 			kind = incidents.PerformedTwice
 		}
@@ -138,12 +141,12 @@ func (t liveTask) takeUnrecorded(attempt *wire.Evidence) {
 // Its id is taken to be a first attempt's. If the log has another, that takes its place.
 func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	index, follows := FindCall(t.engine.rules, t.engine.specOf(attempt).Follows)
-	if !follows || t.call(index).spec.Harmless || t.call(index).made() {
+	if !follows || callid.IsFact(t.id()) || t.call(index).spec.Harmless || t.call(index).made() {
 		return
 	}
 	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: callid.Version(attempt.Call)}
 	forgotten.Cell, forgotten.Position = callid.Origin(attempt.Call)
-	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
+	before := &wire.Evidence{Call: ondisk.AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(proof.Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
 		call.stopAsking() // The task would go on to calls whose logs may be still to come.
 		t.takePosition()

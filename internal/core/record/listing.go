@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -10,6 +11,9 @@ import (
 
 // maxParkedListed keeps a page's turn short. A cell may have millions of parked tasks.
 const maxParkedListed = 1024
+
+// maxNarrowed bounds the tenants whose records are merged for a page. An instance with more has a good part of any cell's.
+const maxNarrowed = 512
 
 // Listing is one page of the attempts that a cell has made at one system's calls.
 //
@@ -37,12 +41,17 @@ type Listing struct {
 	WindowUS int64 `json:"window_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
+	// RememberedUS, unless zero, is a time up to which it has forgotten nothing.
+	RememberedUS int64 `json:"remembered_us,omitempty"`
 	// FencedAdmission is the last admission number that it had.
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
 	Witnesses []ShimWitness `json:"witnesses,omitempty"`
 	// Brought has the attempts in the records that came with a move. Only a fenced cell lists them.
 	Brought []BroughtAttempt `json:"brought,omitempty"`
+
+	// Narrowed says that the page has only some tenants, so its slots may leap.
+	Narrowed bool `json:"narrowed,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -51,6 +60,10 @@ type Listing struct {
 	after        uint64
 	tasks        [][]byte
 	fenced       bool
+	// withCopies says that a replay may be reading it.
+	withCopies bool
+	// tenants is sorted, and counts only if Narrowed.
+	tenants []string
 }
 
 // BroughtAttempt is one that another cell made.
@@ -91,21 +104,45 @@ type Unfinished struct {
 // The label picks only the epoch. A page has the attempts at all of the system's instances, so one
 // reading serves for all their logs, and shows if a log is another's.
 func BeginListing(e *engine.Engine, label string, after uint64, parked string) *Listing {
+	return new(Listing).begin(e, label, after, parked)
+}
+
+// BeginNarrowListing is BeginListing for one instance's log. It may leave out the tenants that have never had that instance, but for those others.
+func BeginNarrowListing(e *engine.Engine, label string, after uint64, parked string, others []string) *Listing {
+	tenants, listed := e.Instances().CallersOf(label)
+	tenants = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tenants, others))))
+	l := &Listing{Narrowed: listed && len(tenants) <= maxNarrowed && e.Fence() == nil, tenants: tenants}
+	return l.begin(e, label, after, parked)
+}
+
+func (l *Listing) leavesOut(tenant string) bool {
+	_, listed := slices.BinarySearch(l.tenants, tenant)
+	return l.Narrowed && !listed
+}
+
+func (l *Listing) begin(e *engine.Engine, label string, after uint64, parked string) *Listing {
 	system, _, _ := strings.Cut(label, "/")
-	l := &Listing{Cell: e.Cell(), Attempts: []Attempt{}, NowUS: e.StampUS(), Last: e.LastSlot(), system: system, from: parked, after: after}
+	l.Cell, l.Attempts, l.NowUS, l.Last = e.Cell(), []Attempt{}, e.StampUS(), e.LastSlot()
+	l.system, l.from, l.after = system, parked, after
 	epoch := e.Epoch(label)
 	if l.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
 		l.EndedEpoch--
 	}
 	takenMS, _ := e.Horizon()
-	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, e.Fence().GetPosition()
-	l.FencedAdmission, l.WindowUS = e.Fence().GetAdmission(), e.Settings().GetWindowMs()*1000
-	l.fenced = e.Fence() != nil
+	fence := engine.ReplayedFence(e)
+	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, fence.GetPosition()
+	l.FencedAdmission, l.WindowUS = fence.GetAdmission(), e.Settings().GetWindowMs()*1000
+	l.fenced, l.withCopies, l.RememberedUS = e.Fence() != nil, fence != nil, fence.GetRememberedMs()*1000
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {
-		l.Witnesses = witnessesOf(e.Fence(), system)
-		if l.tasks = e.Tasks(); e.Parked() > 0 {
+		l.Witnesses = witnessesOf(fence, system)
+		if l.Narrowed {
+			l.tasks = engine.TasksOf(e, l.tenants)
+		} else {
+			l.tasks = e.Tasks()
+		}
+		if e.Parked() > 0 {
 			l.Parked = engine.FirstParked
 		}
 	}
@@ -130,10 +167,13 @@ func witnessesOf(fence *wire.Fence, system string) (witnesses []ShimWitness) {
 func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers func(tenant string) bool) error {
 	var stored [][]byte
 	if l.from != "" {
-		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed)
+		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed, l.leavesOut)
+	} else if l.Narrowed {
+		ended := view.EndedOf(l.tenants, l.after)
+		stored, l.Through = ended.Records, ended.Through
 	} else {
 		export := view.Ended
-		if l.fenced {
+		if l.withCopies {
 			export = view.ExportWithCopies
 		}
 		ended := export(l.after)
@@ -145,7 +185,7 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 		if err != nil {
 			return err
 		}
-		if !covers(task.Tenant) {
+		if !covers(task.Tenant) || l.leavesOut(task.Tenant) {
 			continue
 		}
 		if isFinalCopy := task.Copied && task.EndedMs != 0; isFinalCopy {

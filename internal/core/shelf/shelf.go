@@ -54,6 +54,8 @@ type filed struct {
 // A Selection is some of the entries of one history.
 type Selection struct {
 	Key string
+	// Linked has the keys of other histories, which only Read takes with it. It then puts all in order of admission.
+	Linked []string
 	// Tags is nil for all of them.
 	Tags []string
 	// Only the entries of tasks that were admitted after SinceMS are selected.
@@ -70,7 +72,11 @@ func (r *Reader) Read(s Selection, position uint64) (history []byte) {
 // AppendRead appends what Read returns.
 func (r *Reader) AppendRead(history []byte, s Selection, position uint64) []byte {
 	found := slices.DeleteFunc(r.search(s), func(entry filed) bool { return entry.Position > position })
-	slices.SortFunc(found, compareEntries)
+	if len(s.Linked) == 0 {
+		slices.SortFunc(found, compareEntries)
+	} else {
+		slices.SortFunc(found, compareAcrossKeys)
+	}
 	bytes := 0
 	for i := range found {
 		bytes += len(found[i].encoded)
@@ -89,10 +95,30 @@ func compareEntries(a, b filed) int {
 	return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.slot, b.slot))
 }
 
+// compareAcrossKeys can't go by positions, which a move takes away.
+func compareAcrossKeys(a, b filed) int {
+	return cmp.Or(cmp.Compare(a.AdmittedMS, b.AdmittedMS), cmp.Compare(a.ID, b.ID), compareEntries(a, b))
+}
+
 // search returns the selected entries in no order. The slice is valid until the next search.
 func (r *Reader) search(s Selection) []filed {
 	clear(r.found)
 	r.found, r.retracted = r.found[:0], r.retracted[:0]
+	r.gather(&s)
+	for _, key := range s.Linked {
+		r.gather(&Selection{Key: key, Tags: s.Tags, SinceMS: s.SinceMS})
+	}
+	if len(r.retracted) == 0 {
+		return r.found
+	}
+	slices.Sort(r.retracted)
+	return slices.DeleteFunc(r.found, func(entry filed) bool {
+		_, retracted := slices.BinarySearch(r.retracted, entry.slot)
+		return retracted
+	})
+}
+
+func (r *Reader) gather(s *Selection) {
 	after := r.lastSlotUntil(s.SinceMS)
 	if s.Tags == nil {
 		for item := range r.log.InGroup(s.Key, after) {
@@ -107,14 +133,6 @@ func (r *Reader) search(s Selection) []filed {
 			r.take(&item, s.SinceMS)
 		}
 	}
-	if len(r.retracted) == 0 {
-		return r.found
-	}
-	slices.Sort(r.retracted)
-	return slices.DeleteFunc(r.found, func(entry filed) bool {
-		_, retracted := slices.BinarySearch(r.retracted, entry.slot)
-		return retracted
-	})
 }
 
 func (r *Reader) take(item *archive.Item, sinceMS int64) {
@@ -184,8 +202,15 @@ func (s *Shelf) Add(key string, entry Entry, eraMS int64) {
 // Lodge appends a value that expires as an entry of that time would. The group must be no history's key.
 func (s *Shelf) Lodge(group string, value []byte, atMS, eraMS int64) (slot uint64) {
 	s.reach(atMS, eraMS)
-	return s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
+	slot = s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
+	s.openEra().LastLodger = slot
+	return slot
 }
+
+func (s *Shelf) openEra() *wire.Era { return s.eras.List[len(s.eras.List)-1] }
+
+// IsInOpenEra reports whether a slot will expire with the one that was just filled.
+func (s *Shelf) IsInOpenEra(slot uint64) bool { return slot > s.openEra().AfterSlot }
 
 // reach makes the last era one that an entry of that admission can join.
 func (s *Shelf) reach(admittedMS, eraMS int64) {
@@ -193,7 +218,7 @@ func (s *Shelf) reach(admittedMS, eraMS int64) {
 	if len(eras.List) == 0 || admittedMS > eras.OpenUntilMs {
 		eras.List, eras.OpenUntilMs = append(eras.List, &wire.Era{AfterSlot: s.log.Last()}), admittedMS+eraMS
 	}
-	open := eras.List[len(eras.List)-1]
+	open := s.openEra()
 	open.UntilMs = max(open.UntilMs, admittedMS)
 }
 
@@ -263,7 +288,9 @@ func (s *Shelf) Expire(throughMS int64, needs []Need, eraMS int64) {
 		}
 	}
 	s.writer.Expire(last)
-	s.eras.ExpiredMs = max(s.eras.ExpiredMs, throughMS)
+	for _, era := range s.eras.List[:s.erasUntil(throughMS)] {
+		s.eras.ExpiredLodger = max(s.eras.ExpiredLodger, era.LastLodger)
+	}
 	if s.eras.List = s.eras.List[s.erasUntil(throughMS):]; len(spared) > 0 {
 		s.reach(throughMS+1+eraMS, 0) // Or an idle cell would file them again at every turn.
 	}

@@ -134,7 +134,13 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Unchartered != that.Unchartered {
 		return false
 	}
+	if !this.Holders.EqualVT(that.Holders) {
+		return false
+	}
 	if !this.Instances.EqualVT(that.Instances) {
+		return false
+	}
+	if this.DisksFull != that.DisksFull {
 		return false
 	}
 	if !this.FirstVersion.EqualVT(that.FirstVersion) {
@@ -1435,6 +1441,9 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Echoes != that.Echoes {
 		return false
 	}
+	if this.UnsentMark != that.UnsentMark {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1649,6 +1658,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Instances != nil {
 		size, err := m.Instances.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1660,6 +1681,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Holders != nil {
+		size, err := m.Holders.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Unchartered {
 		i--
@@ -3706,6 +3739,17 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnsentMark) > 0 {
+		i -= len(m.UnsentMark)
+		copy(dAtA[i:], m.UnsentMark)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnsentMark)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Echoes {
 		i--
 		if m.Echoes {
@@ -4284,9 +4328,16 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Unchartered {
 		n += 3
 	}
+	if m.Holders != nil {
+		l = m.Holders.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Instances != nil {
 		l = m.Instances.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DisksFull {
+		n += 3
 	}
 	if m.FirstVersion != nil {
 		l = m.FirstVersion.SizeVT()
@@ -5252,6 +5303,10 @@ func (m *Abilities) SizeVT() (n int) {
 	if m.Echoes {
 		n += 3
 	}
+	l = len(m.UnsentMark)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5963,6 +6018,42 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchartered = bool(v != 0)
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Holders == nil {
+				m.Holders = &Holders{}
+			}
+			if err := m.Holders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 490:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Instances", wireType)
@@ -5999,6 +6090,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 491:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)
@@ -10526,6 +10637,38 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Echoes = bool(v != 0)
+		case 2800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentMark", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsentMark = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,6 +151,12 @@ type Home struct {
 	// A restored cell may have forgotten tasks from before the move of this version. It only rises, and has
 	// no bearing on which of two homes is the later. See engine/export.go.
 	ForgottenMove uint64 `protobuf:"varint,330,opt,name=forgotten_move,json=forgottenMove,proto3" json:"forgotten_move,omitempty"`
+	// That of the move which brought the tenant to that cell.
+	PlanUs int64 `protobuf:"varint,510,opt,name=plan_us,json=planUs,proto3" json:"plan_us,omitempty"`
+	// That move was of a rest, which the tenant followed. See homes.RestOf.
+	Inherited bool `protobuf:"varint,511,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// Unless empty, the rest from whose home this one was made up. No cell stores such a home.
+	Follows string `protobuf:"bytes,512,opt,name=follows,proto3" json:"follows,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,6 +242,27 @@ func (x *Home) GetForgottenMove() uint64 {
 	return 0
 }
 
+func (x *Home) GetPlanUs() int64 {
+	if x != nil {
+		return x.PlanUs
+	}
+	return 0
+}
+
+func (x *Home) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+func (x *Home) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
+}
+
 func (x *Home) GetSeal() *Seal {
 	if x != nil {
 		return x.Seal
@@ -310,8 +337,12 @@ type Move struct {
 	Seal *Seal `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The operator's word that the destination need keep the tenant's records only for its own retention.
 	ShortensRetention bool `protobuf:"varint,7,opt,name=shortens_retention,json=shortensRetention,proto3" json:"shortens_retention,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The source's time when a balancer planned it, which names that plan. It is zero if a person began it.
+	PlanUs int64 `protobuf:"varint,510,opt,name=plan_us,json=planUs,proto3" json:"plan_us,omitempty"`
+	// In an offer: the source's latest plan that this one knew of.
+	AfterPlanUs   int64 `protobuf:"varint,511,opt,name=after_plan_us,json=afterPlanUs,proto3" json:"after_plan_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -393,6 +424,20 @@ func (x *Move) GetShortensRetention() bool {
 	return false
 }
 
+func (x *Move) GetPlanUs() int64 {
+	if x != nil {
+		return x.PlanUs
+	}
+	return 0
+}
+
+func (x *Move) GetAfterPlanUs() int64 {
+	if x != nil {
+		return x.AfterPlanUs
+	}
+	return 0
+}
+
 // Tenancy is what a cell knows of a tenant that has been part of a move.
 type Tenancy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -433,11 +478,11 @@ type Tenancy struct {
 	// What the latest pages brought for the tenant's dates, and this cell's time then.
 	Shelter       *Shelter `protobuf:"bytes,290,opt,name=shelter,proto3" json:"shelter,omitempty"`
 	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
-	// These are for the cursors of its events. The first is mixed with this cell's incarnation. See engine/events.
-	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
-	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
+	Feed          *Feed    `protobuf:"bytes,530,opt,name=feed,proto3" json:"feed,omitempty"`
 	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
-	ReplayedTo    *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
+	ReplayedTo *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
+	// By how much its count of moves jumped when a fence was last lifted.
+	SkippedMoves  uint64 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,18 +657,11 @@ func (x *Tenancy) GetShelteredAtMs() int64 {
 	return 0
 }
 
-func (x *Tenancy) GetHistory() uint64 {
+func (x *Tenancy) GetFeed() *Feed {
 	if x != nil {
-		return x.History
+		return x.Feed
 	}
-	return 0
-}
-
-func (x *Tenancy) GetGoneMs() int64 {
-	if x != nil {
-		return x.GoneMs
-	}
-	return 0
+	return nil
 }
 
 func (x *Tenancy) GetReplayedTo() *Seat {
@@ -631,6 +669,13 @@ func (x *Tenancy) GetReplayedTo() *Seat {
 		return x.ReplayedTo
 	}
 	return nil
+}
+
+func (x *Tenancy) GetSkippedMoves() uint64 {
+	if x != nil {
+		return x.SkippedMoves
+	}
+	return 0
 }
 
 // A Seat is a position in one cell's serial order.
@@ -832,6 +877,7 @@ type Unmoved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	SincePosition uint64                 `protobuf:"varint,2,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
+	SkippedMoves  uint64                 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +926,13 @@ func (x *Unmoved) GetSincePosition() uint64 {
 	return 0
 }
 
+func (x *Unmoved) GetSkippedMoves() uint64 {
+	if x != nil {
+		return x.SkippedMoves
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +945,14 @@ type Tenancies struct {
 	// It is fenced over a tenant's home, and so may have served that tenant until a moment ago.
 	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Only if it is fenced.
-	Horizon       *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// These are as in its state.
+	Waiting       *Waiting   `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	FormerCallers []*Callers `protobuf:"bytes,631,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
+	// The cell's time.
+	NowMs         int64 `protobuf:"varint,510,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Halted        bool  `protobuf:"varint,511,opt,name=halted,proto3" json:"halted,omitempty"`
+	DisksFull     bool  `protobuf:"varint,610,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +1029,41 @@ func (x *Tenancies) GetHorizon() *Horizon {
 	return nil
 }
 
+func (x *Tenancies) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Tenancies) GetFormerCallers() []*Callers {
+	if x != nil {
+		return x.FormerCallers
+	}
+	return nil
+}
+
+func (x *Tenancies) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *Tenancies) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+func (x *Tenancies) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
 // Page is a tenant's records from a run of the source's slots.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -997,11 +1092,9 @@ type Page struct {
 	// When a fence was last lifted in a cell that the tenant has been in.
 	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	// The source's time when the page was read, and how much older than they are the tenant's dates may look.
-	NowMs   int64    `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
-	// As in the tenant's events.Standing.
-	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
-	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
+	NowMs   int64      `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Shelter *Shelter   `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
+	Events  *EventPage `protobuf:"bytes,530,opt,name=events,proto3" json:"events,omitempty"`
 	// How long the source keeps a history's entries, in case a wider window is put back.
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
 	// The latest admission whose entries can no longer count for the tenant. Only a page that is given again has those.
@@ -1033,6 +1126,9 @@ type Page struct {
 	// Unless empty, the id of a task whose entries may still count, and which the source's rules can't
 	// plan. Only its plan names its histories, so the page lacks them and must not be taken.
 	Unplanned string `protobuf:"bytes,71,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
+	// These two are for a rest: see homes.RestOf. A page with residents must not be taken.
+	Residents []string `protobuf:"bytes,512,rep,name=residents,proto3" json:"residents,omitempty"`
+	Strays    []*Home  `protobuf:"bytes,513,rep,name=strays,proto3" json:"strays,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1188,18 +1284,11 @@ func (x *Page) GetShelter() *Shelter {
 	return nil
 }
 
-func (x *Page) GetHistory() uint64 {
+func (x *Page) GetEvents() *EventPage {
 	if x != nil {
-		return x.History
+		return x.Events
 	}
-	return 0
-}
-
-func (x *Page) GetGoneMs() int64 {
-	if x != nil {
-		return x.GoneMs
-	}
-	return 0
+	return nil
 }
 
 func (x *Page) GetKeptWindowMs() int64 {
@@ -1312,6 +1401,20 @@ func (x *Page) GetUnplanned() string {
 		return x.Unplanned
 	}
 	return ""
+}
+
+func (x *Page) GetResidents() []string {
+	if x != nil {
+		return x.Residents
+	}
+	return nil
+}
+
+func (x *Page) GetStrays() []*Home {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
 }
 
 func (x *Page) GetSeal() *Seal {
@@ -1620,6 +1723,11 @@ type Standing struct {
 	Instances   []string     `protobuf:"bytes,490,rep,name=instances,proto3" json:"instances,omitempty"`
 	Version     *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
 	Incarnation uint64       `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The cell is retired, and takes no move of the tenant.
+	TurnsAway bool `protobuf:"varint,510,opt,name=turns_away,json=turnsAway,proto3" json:"turns_away,omitempty"`
+	// The tenant can't move from or to the cell until that has been given an action log.
+	Waits     bool `protobuf:"varint,630,opt,name=waits,proto3" json:"waits,omitempty"`
+	DisksFull bool `protobuf:"varint,610,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1719,6 +1827,27 @@ func (x *Standing) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Standing) GetTurnsAway() bool {
+	if x != nil {
+		return x.TurnsAway
+	}
+	return false
+}
+
+func (x *Standing) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
+func (x *Standing) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
 func (x *Standing) GetNowMs() int64 {
 	if x != nil {
 		return x.NowMs
@@ -1792,11 +1921,11 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\fevents.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\rwaiting.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xf9\x01\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xcd\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1806,11 +1935,14 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x06 \x03(\v2\x12.unidose.DepartureR\n" +
 	"departures\x12&\n" +
-	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12!\n" +
+	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12\x18\n" +
+	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12\x1d\n" +
+	"\tinherited\x18\xff\x03 \x01(\bR\tinherited\x12\x19\n" +
+	"\afollows\x18\x80\x04 \x01(\tR\afollows\x12!\n" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9e\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdd\x02\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1818,7 +1950,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12)\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x13.unidose.Move.StageR\x05stage\x12!\n" +
 	"\x04seal\x18\x06 \x01(\v2\r.unidose.SealR\x04seal\x12-\n" +
-	"\x12shortens_retention\x18\a \x01(\bR\x11shortensRetention\"C\n" +
+	"\x12shortens_retention\x18\a \x01(\bR\x11shortensRetention\x12\x18\n" +
+	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12#\n" +
+	"\rafter_plan_us\x18\xff\x03 \x01(\x03R\vafterPlanUs\"C\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aOFFERED\x10\x01\x12\n" +
@@ -1826,7 +1960,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xdd\x06\n" +
+	"\x06COPIED\x10\x04\"\x82\a\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1852,11 +1986,11 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18\x0f \x01(\x04R\breceived\x12+\n" +
 	"\ashelter\x18\xa2\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12'\n" +
-	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\x19\n" +
-	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
-	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12/\n" +
+	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\"\n" +
+	"\x04feed\x18\x92\x04 \x01(\v2\r.unidose.FeedR\x04feed\x12/\n" +
 	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
-	"replayedTo\"6\n" +
+	"replayedTo\x12$\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMovesJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +
@@ -1869,17 +2003,25 @@ const file_placement_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"J\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"p\n" +
 	"\aUnmoved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xca\x01\n" +
+	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\x12$\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMoves\"\x82\x03\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
-	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\xbc\t\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12+\n" +
+	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x128\n" +
+	"\x0eformer_callers\x18\xf7\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12\x16\n" +
+	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
+	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xe2\x04 \x01(\bR\tdisksFull\"\x8b\n" +
+	"\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1899,9 +2041,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
-	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12\x19\n" +
-	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
-	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12%\n" +
+	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12+\n" +
+	"\x06events\x18\x92\x04 \x01(\v2\x12.unidose.EventPageR\x06events\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +
 	"\voutlived_ms\x18\xfe\x03 \x01(\x03R\n" +
 	"outlivedMs\x123\n" +
@@ -1923,8 +2064,10 @@ const file_placement_proto_rawDesc = "" +
 	"second_set\x18% \x01(\bR\tsecondSet\x12\x12\n" +
 	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
-	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
-	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
+	"\tunplanned\x18G \x01(\tR\tunplanned\x12\x1d\n" +
+	"\tresidents\x18\x80\x04 \x03(\tR\tresidents\x12&\n" +
+	"\x06strays\x18\x81\x04 \x03(\v2\r.unidose.HomeR\x06strays\x12!\n" +
+	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
 	"\tRetention\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
 	"\n" +
@@ -1942,7 +2085,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xda\x02\n" +
+	"\x04kind\"\xb1\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -1952,7 +2095,12 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12\x1d\n" +
 	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
-	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x1e\n" +
+	"\n" +
+	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x15\n" +
+	"\x05waits\x18\xf6\x04 \x01(\bR\x05waits\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xe2\x04 \x01(\bR\tdisksFull\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"e\n" +
 	"\x0eFormerlyAgreed\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
@@ -1993,9 +2141,13 @@ var file_placement_proto_goTypes = []any{
 	(*FormerlyAgreed)(nil), // 16: unidose.FormerlyAgreed
 	(*Seal)(nil),           // 17: unidose.Seal
 	(*Shelter)(nil),        // 18: unidose.Shelter
-	(*Horizon)(nil),        // 19: unidose.Horizon
-	(*CellVersion)(nil),    // 20: unidose.CellVersion
-	(*Incident)(nil),       // 21: unidose.Incident
+	(*Feed)(nil),           // 19: unidose.Feed
+	(*Horizon)(nil),        // 20: unidose.Horizon
+	(*Waiting)(nil),        // 21: unidose.Waiting
+	(*Callers)(nil),        // 22: unidose.Callers
+	(*CellVersion)(nil),    // 23: unidose.CellVersion
+	(*EventPage)(nil),      // 24: unidose.EventPage
+	(*Incident)(nil),       // 25: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -2007,31 +2159,36 @@ var file_placement_proto_depIdxs = []int32{
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
 	18, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
-	6,  // 9: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
-	8,  // 10: unidose.Seating.vacancies:type_name -> unidose.Vacancy
-	5,  // 11: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	19, // 12: unidose.Tenancies.horizon:type_name -> unidose.Horizon
-	4,  // 13: unidose.Page.move:type_name -> unidose.Move
-	20, // 14: unidose.Page.version:type_name -> unidose.CellVersion
-	13, // 15: unidose.Page.values:type_name -> unidose.StoredValue
-	18, // 16: unidose.Page.shelter:type_name -> unidose.Shelter
-	12, // 17: unidose.Page.retentions:type_name -> unidose.Retention
-	16, // 18: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	21, // 19: unidose.Page.incidents:type_name -> unidose.Incident
-	17, // 20: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 21: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 22: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 23: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 24: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	11, // 25: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 26: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 27: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	20, // 28: unidose.Standing.version:type_name -> unidose.CellVersion
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 9: unidose.Tenancy.feed:type_name -> unidose.Feed
+	6,  // 10: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
+	8,  // 11: unidose.Seating.vacancies:type_name -> unidose.Vacancy
+	5,  // 12: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	20, // 13: unidose.Tenancies.horizon:type_name -> unidose.Horizon
+	21, // 14: unidose.Tenancies.waiting:type_name -> unidose.Waiting
+	22, // 15: unidose.Tenancies.former_callers:type_name -> unidose.Callers
+	4,  // 16: unidose.Page.move:type_name -> unidose.Move
+	23, // 17: unidose.Page.version:type_name -> unidose.CellVersion
+	13, // 18: unidose.Page.values:type_name -> unidose.StoredValue
+	18, // 19: unidose.Page.shelter:type_name -> unidose.Shelter
+	24, // 20: unidose.Page.events:type_name -> unidose.EventPage
+	12, // 21: unidose.Page.retentions:type_name -> unidose.Retention
+	16, // 22: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	25, // 23: unidose.Page.incidents:type_name -> unidose.Incident
+	2,  // 24: unidose.Page.strays:type_name -> unidose.Home
+	17, // 25: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 26: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 27: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 28: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 29: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 30: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 31: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 32: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	23, // 33: unidose.Standing.version:type_name -> unidose.CellVersion
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -2040,9 +2197,11 @@ func file_placement_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_events_proto_init()
 	file_horizon_proto_init()
 	file_incident_proto_init()
 	file_version_proto_init()
+	file_waiting_proto_init()
 	file_keys_proto_init()
 	file_placement_proto_msgTypes[13].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),

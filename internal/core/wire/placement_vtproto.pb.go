@@ -99,6 +99,15 @@ func (this *Home) EqualVT(that *Home) bool {
 	if this.ForgottenMove != that.ForgottenMove {
 		return false
 	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
+	if this.Inherited != that.Inherited {
+		return false
+	}
+	if this.Follows != that.Follows {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -142,6 +151,12 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.ShortensRetention != that.ShortensRetention {
+		return false
+	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
+	if this.AfterPlanUs != that.AfterPlanUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -207,10 +222,10 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.ShelteredAtMs != that.ShelteredAtMs {
 		return false
 	}
-	if this.History != that.History {
+	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
-	if this.GoneMs != that.GoneMs {
+	if this.SkippedMoves != that.SkippedMoves {
 		return false
 	}
 	if this.LostUntilMs != that.LostUntilMs {
@@ -306,6 +321,9 @@ func (this *Unmoved) EqualVT(that *Unmoved) bool {
 		return false
 	}
 	if this.SincePosition != that.SincePosition {
+		return false
+	}
+	if this.SkippedMoves != that.SkippedMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -444,12 +462,6 @@ func (this *Page) EqualVT(that *Page) bool {
 	if !this.Shelter.EqualVT(that.Shelter) {
 		return false
 	}
-	if this.History != that.History {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
-		return false
-	}
 	if this.OutlivedMs != that.OutlivedMs {
 		return false
 	}
@@ -469,6 +481,35 @@ func (this *Page) EqualVT(that *Page) bool {
 				return false
 			}
 		}
+	}
+	if len(this.Residents) != len(that.Residents) {
+		return false
+	}
+	for i, vx := range this.Residents {
+		vy := that.Residents[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Strays) != len(that.Strays) {
+		return false
+	}
+	for i, vx := range this.Strays {
+		vy := that.Strays[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Home{}
+			}
+			if q == nil {
+				q = &Home{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Events.EqualVT(that.Events) {
+		return false
 	}
 	if len(this.NamedBy) != len(that.NamedBy) {
 		return false
@@ -796,6 +837,34 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Follows) > 0 {
+		i -= len(m.Follows)
+		copy(dAtA[i:], m.Follows)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Follows)))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ForgottenMove != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMove))
 		i--
@@ -924,6 +993,20 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterPlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterPlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ShortensRetention {
 		i--
 		if m.ShortensRetention {
@@ -1029,20 +1112,24 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x27
 		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0xb0
 	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x21
 		i--
-		dAtA[i] = 0xe1
+		dAtA[i] = 0x92
 	}
 	if m.ShelteredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
@@ -1350,6 +1437,13 @@ func (m *Unmoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SincePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SincePosition))
 		i--
@@ -1387,6 +1481,63 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerCallers) > 0 {
+		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Halted {
+		i--
+		if m.Halted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Horizon != nil {
 		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
@@ -1510,6 +1661,43 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Events != nil {
+		size, err := m.Events.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.Strays) > 0 {
+		for iNdEx := len(m.Strays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Strays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.Residents) > 0 {
+		for iNdEx := len(m.Residents) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Residents[iNdEx])
+			copy(dAtA[i:], m.Residents[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residents[iNdEx])))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retentions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1530,21 +1718,6 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe1
 	}
 	if m.Shelter != nil {
 		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
@@ -2080,6 +2253,42 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Waits {
+		i--
+		if m.Waits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.TurnsAway {
+		i--
+		if m.TurnsAway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Instances) > 0 {
 		for iNdEx := len(m.Instances) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Instances[iNdEx])
@@ -2254,6 +2463,16 @@ func (m *Home) SizeVT() (n int) {
 	if m.ForgottenMove != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMove))
 	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
+	if m.Inherited {
+		n += 3
+	}
+	l = len(m.Follows)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2524,12 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if m.ShortensRetention {
 		n += 2
+	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
+	if m.AfterPlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterPlanUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2376,11 +2601,12 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ShelteredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
 	}
-	if m.History != 0 {
-		n += 10
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
 	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
@@ -2474,6 +2700,9 @@ func (m *Unmoved) SizeVT() (n int) {
 	if m.SincePosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SincePosition))
 	}
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2506,6 +2735,25 @@ func (m *Tenancies) SizeVT() (n int) {
 	if m.Horizon != nil {
 		l = m.Horizon.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
+	}
+	if m.Halted {
+		n += 3
+	}
+	if m.DisksFull {
+		n += 3
+	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerCallers) > 0 {
+		for _, e := range m.FormerCallers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2622,12 +2870,6 @@ func (m *Page) SizeVT() (n int) {
 		l = m.Shelter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.History != 0 {
-		n += 10
-	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
-	}
 	if m.OutlivedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutlivedMs))
 	}
@@ -2636,6 +2878,22 @@ func (m *Page) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Residents) > 0 {
+		for _, s := range m.Residents {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Strays) > 0 {
+		for _, e := range m.Strays {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Events != nil {
+		l = m.Events.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.NamedBy) > 0 {
 		for _, e := range m.NamedBy {
@@ -2836,6 +3094,15 @@ func (m *Standing) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TurnsAway {
+		n += 3
+	}
+	if m.DisksFull {
+		n += 3
+	}
+	if m.Waits {
+		n += 3
 	}
 	if m.Version != nil {
 		l = m.Version.SizeVT()
@@ -3234,6 +3501,77 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
+		case 512:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Follows = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3577,6 +3915,44 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortensRetention = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterPlanUs", wireType)
+			}
+			m.AfterPlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterPlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4059,21 +4435,11 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
 			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4083,7 +4449,43 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feed == nil {
+				m.Feed = &Feed{}
+			}
+			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4648,6 +5050,25 @@ func (m *Unmoved) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4858,6 +5279,135 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				m.Horizon = &Horizon{}
 			}
 			if err := m.Horizon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Halted = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 631:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCallers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCallers = append(m.FormerCallers, &Callers{})
+			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5607,35 +6157,6 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
-			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)
@@ -5686,6 +6207,108 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Retentions = append(m.Retentions, &Retention{})
 			if err := m.Retentions[len(m.Retentions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 512:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residents", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residents = append(m.Residents, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 513:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strays", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Strays = append(m.Strays, &Home{})
+			if err := m.Strays[len(m.Strays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Events == nil {
+				m.Events = &EventPage{}
+			}
+			if err := m.Events.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6636,6 +7259,66 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Instances = append(m.Instances, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnsAway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnsAway = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waits = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

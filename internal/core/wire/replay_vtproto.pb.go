@@ -31,6 +31,9 @@ func (this *Replay) EqualVT(that *Replay) bool {
 	if this.Pages != that.Pages {
 		return false
 	}
+	if this.WaitingMark != that.WaitingMark {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -79,6 +82,15 @@ func (this *ReplayStep) EqualVT(that *ReplayStep) bool {
 	}
 	if this.By != that.By {
 		return false
+	}
+	if len(this.Retired) != len(that.Retired) {
+		return false
+	}
+	for i, vx := range this.Retired {
+		vy := that.Retired[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -172,6 +184,14 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitingMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaitingMark))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Pages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pages))
 		i--
@@ -210,6 +230,17 @@ func (m *ReplayStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Retired) > 0 {
+		for iNdEx := len(m.Retired) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Retired[iNdEx])
+			copy(dAtA[i:], m.Retired[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Retired[iNdEx])))
+			i--
+			dAtA[i] = 0x1f
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.By) > 0 {
 		i -= len(m.By)
@@ -381,6 +412,9 @@ func (m *Replay) SizeVT() (n int) {
 	if m.Pages != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pages))
 	}
+	if m.WaitingMark != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -410,6 +444,12 @@ func (m *ReplayStep) SizeVT() (n int) {
 	l = len(m.By)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Retired) > 0 {
+		for _, s := range m.Retired {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -519,6 +559,16 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingMark", wireType)
+			}
+			m.WaitingMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitingMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -705,6 +755,38 @@ func (m *ReplayStep) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.By = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Retired = append(m.Retired, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

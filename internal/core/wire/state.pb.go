@@ -147,7 +147,9 @@ type Checkpoint struct {
 	Build    uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
 	SpanOpen bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
 	// It had to be written before three replicas were known to have decided it alike. See replica/checkpoint.go.
-	Unconfirmed   bool `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// As the last entry that changed them has them.
+	Holders       *Holders `protobuf:"bytes,460,opt,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Checkpoint) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Checkpoint) GetHolders() *Holders {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 type EngineState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Version     *CellVersion           `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
@@ -247,6 +256,8 @@ type EngineState struct {
 	// Timeouts are counted in ticks. The lagging ones are counted apart.
 	Ticks        uint64 `protobuf:"varint,3,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	LaggingTicks uint64 `protobuf:"varint,110,opt,name=lagging_ticks,json=laggingTicks,proto3" json:"lagging_ticks,omitempty"`
+	// As in the last tick.
+	DisksFull    bool   `protobuf:"varint,505,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	LastPosition uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// It is ahead of last_position by the number of tasks that have no position yet.
 	LastAdmission uint64 `protobuf:"varint,120,opt,name=last_admission,json=lastAdmission,proto3" json:"last_admission,omitempty"`
@@ -255,6 +266,8 @@ type EngineState struct {
 	Eras    *Eras    `protobuf:"bytes,511,opt,name=eras,proto3" json:"eras,omitempty"`
 	// Unless zero, no docket is kept from earlier than this. See engine/docket/expiry.go.
 	FirstDocketMs int64 `protobuf:"varint,250,opt,name=first_docket_ms,json=firstDocketMs,proto3" json:"first_docket_ms,omitempty"`
+	// The hash of each tenant that has had a subject's docket here, in order.
+	TenantsWithSubjects []uint64 `protobuf:"fixed64,570,rep,packed,name=tenants_with_subjects,json=tenantsWithSubjects,proto3" json:"tenants_with_subjects,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// From library 2, the latest date that a request can have whose cancellation came without it, and has expired.
@@ -306,12 +319,20 @@ type EngineState struct {
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
-	Replay  *Replay  `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
-	Seating *Seating `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
+	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
+	// Set while some tenants wait for action logs. Their lost time began at that fence, and that run is replaying it.
+	Waiting       *Waiting `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	WaitingFence  *Fence   `protobuf:"bytes,631,opt,name=waiting_fence,json=waitingFence,proto3" json:"waiting_fence,omitempty"`
+	WaitingReplay *Replay  `protobuf:"bytes,632,opt,name=waiting_replay,json=waitingReplay,proto3" json:"waiting_replay,omitempty"`
+	// Only while the cell is fenced: whom each instance has lost by the acts since.
+	FormerCallers []*Callers `protobuf:"bytes,633,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
+	Seating       *Seating   `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
 	// What a tenant that the cell owns, and that has no Tenancy, has in place of one.
 	Unmoved *Unmoved `protobuf:"bytes,211,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of the stretch in which the cell was founded. It tells it from an earlier cell of the same name.
+	FoundingNonce uint64 `protobuf:"fixed64,530,opt,name=founding_nonce,json=foundingNonce,proto3" json:"founding_nonce,omitempty"`
 	// The cell's time in its newest backup, or zero.
 	BackedUpMs int64 `protobuf:"varint,640,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// Covers all that has been decided so far.
@@ -410,6 +431,13 @@ func (x *EngineState) GetLaggingTicks() uint64 {
 	return 0
 }
 
+func (x *EngineState) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
 func (x *EngineState) GetLastPosition() uint64 {
 	if x != nil {
 		return x.LastPosition
@@ -443,6 +471,13 @@ func (x *EngineState) GetFirstDocketMs() int64 {
 		return x.FirstDocketMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetTenantsWithSubjects() []uint64 {
+	if x != nil {
+		return x.TenantsWithSubjects
+	}
+	return nil
 }
 
 func (x *EngineState) GetForgottenMs() int64 {
@@ -648,6 +683,34 @@ func (x *EngineState) GetReplay() *Replay {
 	return nil
 }
 
+func (x *EngineState) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *EngineState) GetWaitingFence() *Fence {
+	if x != nil {
+		return x.WaitingFence
+	}
+	return nil
+}
+
+func (x *EngineState) GetWaitingReplay() *Replay {
+	if x != nil {
+		return x.WaitingReplay
+	}
+	return nil
+}
+
+func (x *EngineState) GetFormerCallers() []*Callers {
+	if x != nil {
+		return x.FormerCallers
+	}
+	return nil
+}
+
 func (x *EngineState) GetSeating() *Seating {
 	if x != nil {
 		return x.Seating
@@ -665,6 +728,13 @@ func (x *EngineState) GetUnmoved() *Unmoved {
 func (x *EngineState) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EngineState) GetFoundingNonce() uint64 {
+	if x != nil {
+		return x.FoundingNonce
 	}
 	return 0
 }
@@ -2129,11 +2199,8 @@ type Task struct {
 	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
 	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
-	// Where and when its event was first told, once it has a slot. See engine/events.
-	EventStay    uint64 `protobuf:"varint,300,opt,name=event_stay,json=eventStay,proto3" json:"event_stay,omitempty"`
-	EventSlot    uint64 `protobuf:"varint,301,opt,name=event_slot,json=eventSlot,proto3" json:"event_slot,omitempty"`
-	EventMs      int64  `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
-	EventHistory uint64 `protobuf:"fixed64,303,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
+	// The date of its event, once it has had that. See engine/events.
+	EventMs int64 `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
 	// Unless zero, it has waited for a stored value with no position, which it may do until this tick. See engine/aside.go.
 	AsideUntilTick uint64 `protobuf:"varint,310,opt,name=aside_until_tick,json=asideUntilTick,proto3" json:"aside_until_tick,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
@@ -2148,6 +2215,10 @@ type Task struct {
 	WindowMs int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
 	// Only in what is no task, but a name's entry.
 	NameEntry *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
+	// The standing that it goes by, if its subject has one.
+	Subject *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The kinds of the incidents that its rules have raised.
+	Raised []string `protobuf:"bytes,571,rep,name=raised,proto3" json:"raised,omitempty"`
 	// Where its clients saw it run, if a replay has run it again elsewhere. See engine/seat.go.
 	RanAt         *Seat `protobuf:"bytes,1620,opt,name=ran_at,json=ranAt,proto3" json:"ran_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2471,30 +2542,9 @@ func (x *Task) GetSteppedMs() int64 {
 	return 0
 }
 
-func (x *Task) GetEventStay() uint64 {
-	if x != nil {
-		return x.EventStay
-	}
-	return 0
-}
-
-func (x *Task) GetEventSlot() uint64 {
-	if x != nil {
-		return x.EventSlot
-	}
-	return 0
-}
-
 func (x *Task) GetEventMs() int64 {
 	if x != nil {
 		return x.EventMs
-	}
-	return 0
-}
-
-func (x *Task) GetEventHistory() uint64 {
-	if x != nil {
-		return x.EventHistory
 	}
 	return 0
 }
@@ -2544,6 +2594,20 @@ func (x *Task) GetWindowMs() int64 {
 func (x *Task) GetNameEntry() *NameEntry {
 	if x != nil {
 		return x.NameEntry
+	}
+	return nil
+}
+
+func (x *Task) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+func (x *Task) GetRaised() []string {
+	if x != nil {
+		return x.Raised
 	}
 	return nil
 }
@@ -4086,7 +4150,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd6\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\rsubject.proto\x1a\x10succession.proto\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwaiting.proto\x1a\rwitness.proto\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4096,19 +4160,23 @@ const file_state_proto_rawDesc = "" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
-	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xc7\x11\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x9a\x14\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
 	"\vtimekeeping\x18( \x01(\v2\x14.unidose.TimekeepingR\vtimekeeping\x12\x14\n" +
 	"\x05ticks\x18\x03 \x01(\x04R\x05ticks\x12#\n" +
-	"\rlagging_ticks\x18n \x01(\x04R\flaggingTicks\x12#\n" +
+	"\rlagging_ticks\x18n \x01(\x04R\flaggingTicks\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xf9\x03 \x01(\bR\tdisksFull\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
 	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12'\n" +
-	"\x0ffirst_docket_ms\x18\xfa\x01 \x01(\x03R\rfirstDocketMs\x12!\n" +
+	"\x0ffirst_docket_ms\x18\xfa\x01 \x01(\x03R\rfirstDocketMs\x123\n" +
+	"\x15tenants_with_subjects\x18\xba\x04 \x03(\x06R\x13tenantsWithSubjects\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x125\n" +
 	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
@@ -4145,9 +4213,14 @@ const file_state_proto_rawDesc = "" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
+	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
+	"\rwaiting_fence\x18\xf7\x04 \x01(\v2\x0e.unidose.FenceR\fwaitingFence\x127\n" +
+	"\x0ewaiting_replay\x18\xf8\x04 \x01(\v2\x0f.unidose.ReplayR\rwaitingReplay\x128\n" +
+	"\x0eformer_callers\x18\xf9\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12+\n" +
 	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
 	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +
-	"\vincarnation\x185 \x01(\x06R\vincarnation\x12!\n" +
+	"\vincarnation\x185 \x01(\x06R\vincarnation\x12&\n" +
+	"\x0efounding_nonce\x18\x92\x04 \x01(\x06R\rfoundingNonce\x12!\n" +
 	"\fbacked_up_ms\x18\x80\x05 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
@@ -4295,7 +4368,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xe0\r\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xd8\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4346,13 +4419,8 @@ const file_state_proto_rawDesc = "" +
 	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
-	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12\x1e\n" +
-	"\n" +
-	"event_stay\x18\xac\x02 \x01(\x04R\teventStay\x12\x1e\n" +
-	"\n" +
-	"event_slot\x18\xad\x02 \x01(\x04R\teventSlot\x12\x1a\n" +
-	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x12$\n" +
-	"\revent_history\x18\xaf\x02 \x01(\x06R\feventHistory\x12)\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12\x1a\n" +
+	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x12)\n" +
 	"\x10aside_until_tick\x18\xb6\x02 \x01(\x04R\x0easideUntilTick\x127\n" +
 	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
 	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
@@ -4363,8 +4431,10 @@ const file_state_proto_rawDesc = "" +
 	"keptFromMs\x12\x1c\n" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
-	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
+	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
+	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
+	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
@@ -4569,93 +4639,103 @@ var file_state_proto_goTypes = []any{
 	(*Marker)(nil),         // 29: unidose.Marker
 	(*Round)(nil),          // 30: unidose.Round
 	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 32: unidose.CellVersion
-	(*Settings)(nil),       // 33: unidose.Settings
-	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
-	(*Cohorts)(nil),        // 35: unidose.Cohorts
-	(*Eras)(nil),           // 36: unidose.Eras
-	(*Horizon)(nil),        // 37: unidose.Horizon
-	(*Unexported)(nil),     // 38: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 39: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 40: unidose.Tenancy
-	(*TrailState)(nil),     // 41: unidose.TrailState
-	(*Lineage)(nil),        // 42: unidose.Lineage
-	(*RollCall)(nil),       // 43: unidose.RollCall
-	(*Fence)(nil),          // 44: unidose.Fence
-	(*Replay)(nil),         // 45: unidose.Replay
-	(*Seating)(nil),        // 46: unidose.Seating
-	(*Unmoved)(nil),        // 47: unidose.Unmoved
-	(*Incident)(nil),       // 48: unidose.Incident
-	(*HoldCalls)(nil),      // 49: unidose.HoldCalls
-	(*Abilities)(nil),      // 50: unidose.Abilities
-	(*Resolve)(nil),        // 51: unidose.Resolve
-	(*Signature)(nil),      // 52: unidose.Signature
-	(*Seat)(nil),           // 53: unidose.Seat
-	(*DocketName)(nil),     // 54: unidose.DocketName
-	(*Consent)(nil),        // 55: unidose.Consent
+	(*Holders)(nil),        // 32: unidose.Holders
+	(*CellVersion)(nil),    // 33: unidose.CellVersion
+	(*Settings)(nil),       // 34: unidose.Settings
+	(*Timekeeping)(nil),    // 35: unidose.Timekeeping
+	(*Cohorts)(nil),        // 36: unidose.Cohorts
+	(*Eras)(nil),           // 37: unidose.Eras
+	(*Horizon)(nil),        // 38: unidose.Horizon
+	(*Unexported)(nil),     // 39: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 40: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 41: unidose.Tenancy
+	(*TrailState)(nil),     // 42: unidose.TrailState
+	(*Lineage)(nil),        // 43: unidose.Lineage
+	(*RollCall)(nil),       // 44: unidose.RollCall
+	(*Fence)(nil),          // 45: unidose.Fence
+	(*Replay)(nil),         // 46: unidose.Replay
+	(*Waiting)(nil),        // 47: unidose.Waiting
+	(*Callers)(nil),        // 48: unidose.Callers
+	(*Seating)(nil),        // 49: unidose.Seating
+	(*Unmoved)(nil),        // 50: unidose.Unmoved
+	(*Incident)(nil),       // 51: unidose.Incident
+	(*HoldCalls)(nil),      // 52: unidose.HoldCalls
+	(*Abilities)(nil),      // 53: unidose.Abilities
+	(*Resolve)(nil),        // 54: unidose.Resolve
+	(*Signature)(nil),      // 55: unidose.Signature
+	(*Subject)(nil),        // 56: unidose.Subject
+	(*Seat)(nil),           // 57: unidose.Seat
+	(*DocketName)(nil),     // 58: unidose.DocketName
+	(*Consent)(nil),        // 59: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	37, // 5: unidose.EngineState.horizon:type_name -> unidose.Horizon
-	4,  // 6: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	38, // 7: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	39, // 8: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	9,  // 9: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 10: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	16, // 11: unidose.EngineState.tasks:type_name -> unidose.Task
-	40, // 12: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	41, // 13: unidose.EngineState.trail:type_name -> unidose.TrailState
-	42, // 14: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	43, // 15: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	44, // 16: unidose.EngineState.fence:type_name -> unidose.Fence
-	45, // 17: unidose.EngineState.replay:type_name -> unidose.Replay
-	46, // 18: unidose.EngineState.seating:type_name -> unidose.Seating
-	47, // 19: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	48, // 20: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 21: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 22: unidose.EngineState.ends:type_name -> unidose.Ends
-	49, // 23: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 24: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	50, // 25: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 26: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 27: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 28: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 29: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 30: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 31: unidose.Task.calls:type_name -> unidose.Call
-	51, // 32: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 33: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 34: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 35: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 36: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 37: unidose.Task.resends:type_name -> unidose.Sending
-	52, // 38: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 39: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 40: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	53, // 41: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 42: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	54, // 43: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	52, // 44: unidose.Overriding.signature:type_name -> unidose.Signature
-	55, // 45: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 46: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 47: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 48: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 49: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 50: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 51: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 52: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 53: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 54: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 55: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
+	33, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
+	34, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
+	35, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	36, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	37, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
+	38, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
+	4,  // 7: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
+	39, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	40, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 10: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 11: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	16, // 12: unidose.EngineState.tasks:type_name -> unidose.Task
+	41, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	42, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
+	43, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
+	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
+	47, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	49, // 23: unidose.EngineState.seating:type_name -> unidose.Seating
+	50, // 24: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	51, // 25: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 26: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 27: unidose.EngineState.ends:type_name -> unidose.Ends
+	52, // 28: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 29: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	53, // 30: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 31: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 32: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 33: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 34: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 35: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 36: unidose.Task.calls:type_name -> unidose.Call
+	54, // 37: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 38: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 39: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 40: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 41: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 42: unidose.Task.resends:type_name -> unidose.Sending
+	55, // 43: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 44: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 45: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	56, // 46: unidose.Task.subject:type_name -> unidose.Subject
+	57, // 47: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 48: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	58, // 49: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	55, // 50: unidose.Overriding.signature:type_name -> unidose.Signature
+	59, // 51: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 52: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 53: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 54: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 55: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 56: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 57: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 58: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 59: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 60: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 61: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4663,6 +4743,8 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_subject_proto_init()
+	file_succession_proto_init()
 	file_clock_proto_init()
 	file_docket_proto_init()
 	file_expiry_proto_init()
@@ -4673,6 +4755,7 @@ func file_state_proto_init() {
 	file_replay_proto_init()
 	file_trail_proto_init()
 	file_version_proto_init()
+	file_waiting_proto_init()
 	file_witness_proto_init()
 	file_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

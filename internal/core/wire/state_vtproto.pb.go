@@ -56,6 +56,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.Unconfirmed != that.Unconfirmed {
 		return false
 	}
+	if !this.Holders.EqualVT(that.Holders) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -241,6 +244,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.Stranded != that.Stranded {
 		return false
 	}
+	if this.DisksFull != that.DisksFull {
+		return false
+	}
 	if !this.Cohorts.EqualVT(that.Cohorts) {
 		return false
 	}
@@ -258,6 +264,44 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			}
 			if q == nil {
 				q = &HoldCalls{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.FoundingNonce != that.FoundingNonce {
+		return false
+	}
+	if len(this.TenantsWithSubjects) != len(that.TenantsWithSubjects) {
+		return false
+	}
+	for i, vx := range this.TenantsWithSubjects {
+		vy := that.TenantsWithSubjects[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if !this.Waiting.EqualVT(that.Waiting) {
+		return false
+	}
+	if !this.WaitingFence.EqualVT(that.WaitingFence) {
+		return false
+	}
+	if !this.WaitingReplay.EqualVT(that.WaitingReplay) {
+		return false
+	}
+	if len(this.FormerCallers) != len(that.FormerCallers) {
+		return false
+	}
+	for i, vx := range this.FormerCallers {
+		vy := that.FormerCallers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Callers{}
+			}
+			if q == nil {
+				q = &Callers{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1051,16 +1095,7 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.SteppedMs != that.SteppedMs {
 		return false
 	}
-	if this.EventStay != that.EventStay {
-		return false
-	}
-	if this.EventSlot != that.EventSlot {
-		return false
-	}
 	if this.EventMs != that.EventMs {
-		return false
-	}
-	if this.EventHistory != that.EventHistory {
 		return false
 	}
 	if this.AsideUntilTick != that.AsideUntilTick {
@@ -1089,6 +1124,18 @@ func (this *Task) EqualVT(that *Task) bool {
 	}
 	if !this.NameEntry.EqualVT(that.NameEntry) {
 		return false
+	}
+	if !this.Subject.EqualVT(that.Subject) {
+		return false
+	}
+	if len(this.Raised) != len(that.Raised) {
+		return false
+	}
+	for i, vx := range this.Raised {
+		vy := that.Raised[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Version != that.Version {
 		return false
@@ -1596,6 +1643,18 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != nil {
+		size, err := m.Holders.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -1856,6 +1915,75 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.FormerCallers) > 0 {
+		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.WaitingReplay != nil {
+		size, err := m.WaitingReplay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.WaitingFence != nil {
+		size, err := m.WaitingFence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.TenantsWithSubjects) > 0 {
+		for iNdEx := len(m.TenantsWithSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantsWithSubjects[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TenantsWithSubjects)*8))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.FoundingNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingNonce))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1893,6 +2021,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Stranded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stranded))
@@ -3332,6 +3472,29 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if len(m.Raised) > 0 {
+		for iNdEx := len(m.Raised) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Raised[iNdEx])
+			copy(dAtA[i:], m.Raised[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Raised[iNdEx])))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.Subject != nil {
+		size, err := m.Subject.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.NameEntry != nil {
 		size, err := m.NameEntry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3400,34 +3563,12 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.EventHistory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EventHistory))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xf9
-	}
 	if m.EventMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventMs))
 		i--
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.EventSlot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventSlot))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.EventStay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventStay))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.SteppedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
@@ -5130,6 +5271,10 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if m.Unconfirmed {
 		n += 3
 	}
+	if m.Holders != nil {
+		l = m.Holders.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5282,6 +5427,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.Stranded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stranded))
 	}
+	if m.DisksFull {
+		n += 3
+	}
 	if m.Cohorts != nil {
 		l = m.Cohorts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5292,6 +5440,30 @@ func (m *EngineState) SizeVT() (n int) {
 	}
 	if len(m.Holds) > 0 {
 		for _, e := range m.Holds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FoundingNonce != 0 {
+		n += 10
+	}
+	if len(m.TenantsWithSubjects) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TenantsWithSubjects)*8)) + len(m.TenantsWithSubjects)*8
+	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitingFence != nil {
+		l = m.WaitingFence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitingReplay != nil {
+		l = m.WaitingReplay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerCallers) > 0 {
+		for _, e := range m.FormerCallers {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5980,17 +6152,8 @@ func (m *Task) SizeVT() (n int) {
 	if m.SteppedMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
 	}
-	if m.EventStay != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventStay))
-	}
-	if m.EventSlot != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventSlot))
-	}
 	if m.EventMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventMs))
-	}
-	if m.EventHistory != 0 {
-		n += 10
 	}
 	if m.AsideUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideUntilTick))
@@ -6018,6 +6181,16 @@ func (m *Task) SizeVT() (n int) {
 	if m.NameEntry != nil {
 		l = m.NameEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Subject != nil {
+		l = m.Subject.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Raised) > 0 {
+		for _, s := range m.Raised {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -6825,6 +6998,42 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Holders == nil {
+				m.Holders = &Holders{}
+			}
+			if err := m.Holders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7874,6 +8083,26 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 505:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cohorts", wireType)
@@ -7977,6 +8206,210 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holds = append(m.Holds, &HoldCalls{})
 			if err := m.Holds[len(m.Holds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 530:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingNonce", wireType)
+			}
+			m.FoundingNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 570:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TenantsWithSubjects) == 0 {
+					m.TenantsWithSubjects = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TenantsWithSubjects = append(m.TenantsWithSubjects, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantsWithSubjects", wireType)
+			}
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 631:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WaitingFence == nil {
+				m.WaitingFence = &Fence{}
+			}
+			if err := m.WaitingFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 632:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingReplay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WaitingReplay == nil {
+				m.WaitingReplay = &Replay{}
+			}
+			if err := m.WaitingReplay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 633:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCallers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCallers = append(m.FormerCallers, &Callers{})
+			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12421,44 +12854,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -12478,16 +12873,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
@@ -12684,6 +13069,74 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			if err := m.NameEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Raised = append(m.Raised, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {
@@ -17646,44 +18099,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -17703,16 +18118,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
@@ -17913,6 +18318,78 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.NameEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Subject == nil {
+				m.Subject = &Subject{}
+			}
+			if err := m.Subject.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Raised = append(m.Raised, stringValue)
 			iNdEx = postIndex
 		case 650:
 			if wireType != 0 {

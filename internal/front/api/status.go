@@ -2,12 +2,14 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/stall"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 type holdup struct {
@@ -41,6 +43,10 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		}
 		holdups = append(holdups, shown)
 	}
+	var spares health.Spares // The encoder misjudges omitempty behind an embedded pointer.
+	if status.Spares != nil {
+		spares = *status.Spares
+	}
 	var failures *failing
 	if status.Failing.Failed > 0 {
 		failures = new(failing(status.Failing))
@@ -50,33 +56,52 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		demand = new(a.node.Demand())
 	}
 	return writeJSON(w, http.StatusOK, struct {
-		Name      string         `json:"name"`
-		Cell      string         `json:"cell"`
-		Zone      string         `json:"zone"`
-		Role      string         `json:"role"`
-		Serving   bool           `json:"serving"`
-		Halt      string         `json:"halt,omitempty"`
-		Fence     *health.Fence  `json:"fence,omitempty"`
-		Trusted   bool           `json:"trusted"`
-		DiskLoss  string         `json:"disk_loss,omitempty"`
-		DiskAgeMS int64          `json:"disk_age_ms"`
-		Term      uint64         `json:"term"`
-		Applied   uint64         `json:"applied"`
-		InFlight  int            `json:"in_flight"`
-		InDoubt   int            `json:"in_doubt"`
-		Incidents int            `json:"incidents"`
-		SyncMS    int64          `json:"sync_ms"`
-		BackupMS  *int64         `json:"backup_age_ms,omitempty"`
-		GapsMS    int64          `json:"unmeasured_ms,omitempty"`
-		Slow      string         `json:"slow,omitempty"`
-		Holdups   []holdup       `json:"holdups,omitempty"`
-		Failing   *failing       `json:"failing,omitempty"`
-		Demand    *health.Demand `json:"demand,omitempty"`
-		Versions  versions       `json:"versions"`
-		Stalls    []stall.Stall  `json:"stalls,omitempty"`
+		Name string `json:"name"`
+		Cell string `json:"cell"`
+		Zone string `json:"zone"`
+		Role string `json:"role"`
+		health.Spares
+		Serving   bool            `json:"serving"`
+		Halt      string          `json:"halt,omitempty"`
+		Fence     *health.Fence   `json:"fence,omitempty"`
+		Waiting   *health.Waiting `json:"waiting,omitempty"`
+		Trusted   bool            `json:"trusted"`
+		DiskLoss  string          `json:"disk_loss,omitempty"`
+		DiskAgeMS int64           `json:"disk_age_ms"`
+		Room      room.Reading    `json:"room"`
+		DisksFull bool            `json:"disks_full,omitempty"`
+		Term      uint64          `json:"term"`
+		Applied   uint64          `json:"applied"`
+		InFlight  int             `json:"in_flight"`
+		InDoubt   int             `json:"in_doubt"`
+		Incidents int             `json:"incidents"`
+		SyncMS    int64           `json:"sync_ms"`
+		BackupMS  *int64          `json:"backup_age_ms,omitempty"`
+		GapsMS    int64           `json:"unmeasured_ms,omitempty"`
+		Slow      string          `json:"slow,omitempty"`
+		Holdups   []holdup        `json:"holdups,omitempty"`
+		Failing   *failing        `json:"failing,omitempty"`
+		Demand    *health.Demand  `json:"demand,omitempty"`
+		Versions  versions        `json:"versions"`
+		Stalls    []stall.Stall   `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
-		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
+		a.member.Name, a.cell, a.member.Zone, status.Role, spares, status.Serving, status.Halt, health.DescribeFence(status.Status), health.DescribeWaiting(status.Status),
+		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), a.node.Room(), status.DisksFull, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
+}
+
+func (a *api) getTraffic(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() { // It names tenants.
+		return service.ErrForbidden
+	}
+	const tenantBytes, usualTenants = 24, 256
+	var traffic health.Traffic
+	if err := a.service.Build(r.Context(), grant, usualTenants*tenantBytes, func() (int, error) {
+		traffic = a.node.Traffic().Read(time.Now())
+		return (len(traffic.Taken) + len(traffic.Refused)) * tenantBytes, nil
+	}); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, traffic)
 }

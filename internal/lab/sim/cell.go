@@ -20,6 +20,7 @@ type cell struct {
 	index int
 	// replicas are in id order, from 1.
 	replicas []*replicaNode
+	handovers
 	// digests has the first digest that any replica computed at each index.
 	digests   map[uint64]uint64
 	logged    logTree
@@ -48,6 +49,10 @@ type cell struct {
 	checkedTick uint64
 	// fencedUntil is when its last fence was seen to have been lifted, or that by its own time if that was ahead.
 	fencedUntil time.Time
+	// lacksLogs says that it has been lifted, and that some tenants wait.
+	lacksLogs bool
+	// wasFull says that one of its disks has had no room to spare, and neverHadRoom that three have always lacked it.
+	wasFull, neverHadRoom bool
 }
 
 func newCell(w *world, index int) *cell {
@@ -57,6 +62,9 @@ func newCell(w *world, index int) *cell {
 		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.firstBuild()}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
 		c.replicas = append(c.replicas, r)
+	}
+	if w.setup.spareZones != nil {
+		c.addHosts(w.setup.spareZones)
 	}
 	c.liars = shuffled(w.random, c.replicas)[:2]
 	c.drawUnsteadyClocks()

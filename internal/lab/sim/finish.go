@@ -79,6 +79,9 @@ func (w *world) unrest() string {
 				return r.name + unrest
 			}
 		}
+		if unrest := c.unrestOfSpares(); unrest != "" {
+			return unrest
+		}
 	}
 	return w.unfinished()
 }
@@ -220,7 +223,7 @@ func (w *world) demandAgreement() {
 // excused tenants. Tenants share no state, so it judges the others as strictly as ever.
 func (w *world) audit(stored func(string, engine.Claim) ([]byte, error), excused map[string]bool) {
 	evidence := workload.Evidence{
-		Attempts: w.attempts, Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
+		Attempts: w.attempts, Revisions: w.revisions(), Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
 		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Supply: w.setup.supply,
 	}
 	w.allowForWrongTime(&evidence)
@@ -266,6 +269,9 @@ func (w *world) stored(tenant string, claim engine.Claim) ([]byte, error) {
 	reading, ready := e.Read(tenant, claim, e.LastPosition())
 	if !ready {
 		return nil, errors.New("a task still holds it")
+	}
+	if claim.History {
+		reading.Entries.Linked = nil // Each key is judged by itself.
 	}
 	return e.Value(reading), e.Err()
 }

@@ -8,6 +8,9 @@ import (
 
 // healAll undoes every fault.
 func (w *world) healAll() {
+	for _, c := range w.cells {
+		c.recallHosts()
+	}
 	w.heal(w.processes)
 	for _, c := range w.cells {
 		for _, r := range c.replicas {
@@ -79,7 +82,14 @@ func (r *replicaNode) mend() {
 	if r.leaving {
 		r.crash()
 	}
+	if r.endFaults(); r.host != nil {
+		r.host.mend()
+	}
+}
+
+func (r *replicaNode) endFaults() {
 	r.slowDisk, r.slowEngine, r.slowness, r.lying = 0, 0, slowness{}, false
+	fillDisks([]*replicaNode{r}, false)
 }
 
 func (s *shimNode) mend() {

@@ -70,14 +70,21 @@ type setup struct {
 	restore bool
 	// shortLogs has that cell replay action logs that lack the lost time.
 	shortLogs bool
+	// without, unless zero, has a restored cell unfenced without some logs at first, and is the seed of that.
+	without uint64
 	// outage keeps a deferrable system away for most of the storm, and before a restore.
 	outage bool
 	// reassigning has an admin deal the tenants to the instances again and again.
 	reassigning bool
 	// readdressing gives a system another address whenever a shim starts.
 	readdressing bool
+	// beginsFull leaves three disks of the first cell with no room to spare, for part of the storm.
+	beginsFull bool
 	// noticing has replicas read records ahead.
 	noticing bool
+	// spareZones has the zone of each spare machine of a cell, which takes a name that has been silent for replaceAfter.
+	spareZones   []string
+	replaceAfter time.Duration
 	// upgradeFrom, unless nil, is the version that the cells begin at.
 	upgradeFrom *wire.CellVersion
 }
@@ -163,6 +170,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	}
 	if s.drawDistances(seed); s.minority {
 		s.drawInstances(seed)
+		s.drawHandovers(seed)
 		return s
 	}
 
@@ -181,10 +189,13 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawOutage(seed)
 	s.drawVendors(seed)
 	s.drawInstances(seed)
+	s.drawWithout(seed)
 	s.drawAddresses(seed)
 	s.drawSpares(seed)
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
+	s.drawHandovers(seed)
+	s.drawFullDisks(seed)
 	return s
 }
 

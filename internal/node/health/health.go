@@ -28,6 +28,8 @@ type Report struct {
 	Halt string `json:"halt"`
 	// Fence is nil unless the cell is fenced.
 	Fence *Fence `json:"fence,omitempty"`
+	// Waiting is nil unless some tenants wait for action logs.
+	Waiting *Waiting `json:"waiting,omitempty"`
 	// DiskLoss, unless empty, says how it lost its disk. It has not caught up since.
 	DiskLoss string `json:"disk_loss"`
 	// Slow, unless empty, says why it asks clients to avoid it.
@@ -39,6 +41,8 @@ type Report struct {
 	Crawling bool `json:"crawling"`
 	// Stuck says that it is not serving because most of the cell's disks are stuck.
 	Stuck bool `json:"stuck"`
+	// DisksFull says that the cell refuses new tasks, since too few of its disks have room to spare.
+	DisksFull bool `json:"disks_full"`
 	// Version is the cell's, and OldestInUse the oldest of the rules that a task still needs.
 	Version     *wire.CellVersion `json:"-"`
 	OldestInUse uint32            `json:"-"`
@@ -51,6 +55,8 @@ type Report struct {
 	InDoubt     int       `json:"in_doubt"`
 	Replicas    []Replica `json:"replicas"`
 	Systems     []System  `json:"systems"`
+	// Spares is nil in a cell that has none.
+	Spares *Spares `json:"spares,omitempty"`
 	// Deferred counts the tasks that wait on disk to make their last calls. They are not InFlight.
 	Deferred    int `json:"deferred"`
 	MaxDeferred int `json:"max_deferred"`
@@ -109,15 +115,15 @@ type Replica struct {
 func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, systems []*config.System) *Report {
 	status, contacts, engine := core.Status().Shown(), core.Contacts(), core.Engine()
 	v := &Report{
-		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
-		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Crawling: status.Crawling, Stuck: status.Stuck,
+		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name, Spares: readSpares(core),
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Waiting: DescribeWaiting(status), Crawling: status.Crawling, Stuck: status.Stuck,
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: engine.Places(), Total: engine.Settings().GetTotal(),
 		Attention: engine.Attention(), Failures: engine.FailuresAfter(engine.NowMS() - lately.Milliseconds()),
-		Version: engine.Version(), OldestInUse: engine.OldestInUse(),
+		Version: engine.Version(), OldestInUse: engine.OldestInUse(), DisksFull: engine.DisksFull(),
 		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}
 	contacts.Peers[core.ID] = status.Role

@@ -63,6 +63,8 @@ func collectReplica(s scrape, v *health.Report) {
 	s.flag("replica_serving", "Whether the replica would take a {task} now.", v.Serving)
 	s.flag("cell_halted", "Whether the cell serves nobody until its operator acts, and why.", v.Halt != "", "reason", v.Halt)
 	s.flag("cell_fenced", "Whether a witness remembers something that the cell has forgotten.", v.Fence != nil)
+	s.flag("cell_lacks_logs", "Whether some {tenant}s get 503 until unfence is given another action log.", v.Waiting != nil)
+	s.flag("cell_disks_full", "Whether the cell answers new {task}s with 429, since fewer than three replicas have room to spare.", v.DisksFull)
 	s.version("cell_version", "The version that the cell goes by, as far as the replica has applied.", v.Version)
 	s.gauge("oldest_rules_in_use", "The oldest version of the rules under which a {task} has yet to end, or else the cell's.", float64(v.OldestInUse))
 	s.flag("replica_trusted", "Whether the replica's disk is known to be current.", v.Trusted)
@@ -83,6 +85,13 @@ func collectReplica(s scrape, v *health.Report) {
 		s.flag("clock_wrong", "Whether that replica's wall clock is over 10 seconds from the cell's time.", peer.ClockWrong, "replica", peer.Name)
 		if peer.Name != v.Name {
 			s.flag("replica_hears_peer", "Whether the replica has heard from that peer lately.", peer.Role != health.Silent, "peer", peer.Name)
+		}
+	}
+	if v.Spares != nil {
+		s.gauge("spares_ready", "The spares that could take a name now.", float64(len(v.Spares.Ready)))
+		for _, peer := range v.Replicas {
+			s.flag("replica_irreplaceable", "Whether that replica is silent, and no spare can take its name.", v.Spares.Obstacles[peer.Name] != "", "replica", peer.Name)
+			s.gauge("name_holder", "Which machine holds that replica's name.", 1, "replica", peer.Name, "machine", v.Spares.Holders.Machines[peer.Name])
 		}
 	}
 	s.gauge("last_position", "The position of the cell's newest {task}.", float64(v.Position))

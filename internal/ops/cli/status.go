@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
@@ -28,8 +30,8 @@ func (p *Program) newStatusCommand() *cobra.Command {
 		Long: `Status asks every replica for its own view. It exits with 1, and says why,
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
 to wait for slow disks, some {task}s have been waiting for longer than a call may
-take, or most of those that ended in the last seconds have failed.
-If a cell is sent too much, it says which {tenant} to move.
+take, most of those that ended in the last seconds have failed, or some got 429.
+If a cell waits for a person, it names the command. If one is sent too much, it names its busiest {tenant}.
 With --json it also shows each replica's recent stalls.`,
 		Example: `  {name} status run
   {name} status run --json | jq -r '.[] | select(.role == "leader").name'
@@ -47,27 +49,31 @@ With --json it also shows each replica's recent stalls.`,
 		if err != nil {
 			return err
 		}
-		reports, err := survey.AskAs(cmd.Context(), d.Dir, token, d.Nodes(""))
+		machines, err := survey.AskMachines(cmd.Context(), d.Dir, token, d.Nodes(""))
 		if err != nil {
 			return err
 		}
+		reports := survey.Holders(machines)
 		show := p.printStatusTable
 		if *asJSON {
 			show = printStatusJSON
 		}
-		errs := []error{show(cmd.OutOrStdout(), reports)}
+		errs := []error{show(cmd.OutOrStdout(), machines)}
 		if !*asJSON {
+			p.printSpares(cmd.OutOrStdout(), d, machines)
 			p.printVersions(cmd.OutOrStdout(), d, reports)
 		}
 		for _, cell := range d.Cells {
-			if advice := survey.AdviseMove(d, reports, cell.Name); advice != "" && !*asJSON {
-				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+			for _, advice := range []string{survey.WarnOfRoom(p.App, reports, cell.Name), survey.AdviseMove(d, reports, cell.Name)} {
+				if advice != "" && !*asJSON {
+					fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+				}
 			}
-			trouble := survey.Diagnose(p.App, reports, cell.Name)
+			trouble := survey.Diagnose(p.App, args[0], reports, cell.Name)
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
 				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it has never served, run `{name} found`"), cell.Name)
 			}
-			errs = append(errs, trouble)
+			errs = append(errs, trouble, survey.Refusals(reports, cell.Name))
 		}
 		return errors.Join(errs...)
 	}
@@ -83,17 +89,18 @@ func printStatusJSON(w io.Writer, reports []survey.Report) error {
 	for i, r := range reports {
 		answers[i] = r.Body
 		if r.Err != nil {
-			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
+			answers[i] = map[string]string{"name": cmp.Or(r.Holds, health.SpareName(r.Node)), "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
 		}
 	}
 	return printIndented(w, answers)
 }
 
-func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
+func (p *Program) printStatusTable(w io.Writer, machines []survey.Report) error {
+	reports := survey.Holders(machines)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tCELL\tZONE\tROLE\tIN FLIGHT\tIN DOUBT")
 	for _, r := range reports {
-		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Node.Name, r.Node.Cell, r.Node.Zone)
+		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Holds, r.Node.Cell, r.Node.Zone)
 		if r.Err != nil {
 			fmt.Fprintf(table, "%s\t-\t-  (%v)\n", unreachable, r.Err)
 		} else {
@@ -110,7 +117,7 @@ func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 			p.printFence(w, r.Node.Cell, r.Status.Fence)
 		}
 	}
-	p.printOpenIncidents(w, reports)
+	p.printPersonsWork(w, reports)
 	p.printUnmeasured(w, reports)
 	printBackupAges(w, reports)
 	return nil
@@ -135,16 +142,21 @@ func printBackupAges(w io.Writer, reports []survey.Report) {
 	}
 }
 
-// printOpenIncidents does not go by a replica that may be behind.
-func (p *Program) printOpenIncidents(w io.Writer, reports []survey.Report) {
-	open := map[string]int{}
+// printPersonsWork does not go by a replica that may be behind.
+func (p *Program) printPersonsWork(w io.Writer, reports []survey.Report) {
+	incidents, doubts := map[string]int{}, map[string]int{}
 	for _, r := range reports {
-		if r.Status.Incidents > 0 && (r.Status.Serving || r.Status.Halt != "") {
-			open[r.Node.Cell] = max(open[r.Node.Cell], r.Status.Incidents)
+		if cell := r.Node.Cell; r.Status.Serving || r.Status.Halt != "" {
+			incidents[cell], doubts[cell] = max(incidents[cell], r.Status.Incidents), max(doubts[cell], r.Status.InDoubt)
 		}
 	}
-	for _, cell := range slices.Sorted(maps.Keys(open)) {
-		fmt.Fprintf(w, p.App.Say("\nOpen incidents in cell %s: %d. Each needs a person: see `{name} incidents`.\n"), cell, open[cell])
+	for _, cell := range slices.Sorted(maps.Keys(incidents)) {
+		if incidents[cell] > 0 {
+			fmt.Fprintf(w, p.App.Say("\nOpen incidents in cell %s: %d. Each needs a person: see `{name} incidents`.\n"), cell, incidents[cell])
+		}
+		if doubts[cell] > 0 {
+			fmt.Fprintf(w, p.App.Say("\nCell %s has {task}s in doubt: %d. One that stays so needs a person: see `{name} doubts`.\n"), cell, doubts[cell])
+		}
 	}
 }
 
@@ -152,6 +164,8 @@ func troubleNote(r survey.Report) string {
 	switch {
 	case r.Status.DiskLoss != "":
 		return "  (disk " + r.Status.DiskLoss + ": nobody can vouch for it until it has caught up)"
+	case r.RoomNote() != "":
+		return "  (" + r.RoomNote() + ")"
 	case r.SlowDisk():
 		return fmt.Sprintf("  (slow disk: a sync takes %d ms)", r.Status.SyncMS)
 	case r.Status.Slow != "":

@@ -20,6 +20,8 @@ const (
 	drainGap = 10 * time.Millisecond
 	// pageTries is how many times in a row a page may be refused.
 	pageTries = 5
+	// roomGap is how many records are copied between two looks at the destination's disks. They fit in what a full one has left.
+	roomGap = 8192
 )
 
 // Progress says how far a copy has got. A slot holds any tenant's record.
@@ -39,6 +41,11 @@ type copier struct {
 	swept []byte
 	// parked is how far they have come in the queue of parked tasks, which ends at parkedTail.
 	parked, parkedTail uint64
+	// events is how far they have come in the log of those.
+	events     *wire.LogSlot
+	moreEvents bool
+	// hadRoomAt is how many records had been copied at the last such look.
+	hadRoomAt int
 }
 
 func (m Mover) beginCopy(move *wire.Move) *copier {
@@ -48,14 +55,15 @@ func (m Mover) beginCopy(move *wire.Move) *copier {
 
 // skipCopied goes on from where an earlier copy left off, if there was one.
 func (c *copier) skipCopied(source, destination *wire.Standing) {
+	c.events = destination.Tenant.Feed.GetCopied()
 	if transfer.CopiedFrom(destination.Tenant, source.Cell, source.Incarnation) {
 		c.progress.Slot = destination.Tenant.CopiedThrough
 	}
 }
 
-// caughtUp reports whether the pages have reached the end of the records, the state and the parked tasks.
+// caughtUp reports whether the pages have reached the end of the events, the records, the state and the parked tasks.
 func (c *copier) caughtUp() bool {
-	return c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd && c.parked >= c.parkedTail
+	return !c.moreEvents && c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd && c.parked >= c.parkedTail
 }
 
 // copyAll returns nil once the tenant is frozen and every record is copied.
@@ -98,7 +106,7 @@ func (c *copier) copyBulk(ctx context.Context) error {
 			if _, err := c.copyPage(ctx); err != nil {
 				return err
 			}
-			if err := c.Cells.Pause(ctx, pageGap); err != nil {
+			if err := errors.Join(c.Cells.Pause(ctx, pageGap), c.checkRoom(ctx)); err != nil {
 				return err
 			}
 		}
@@ -121,6 +129,18 @@ func (c *copier) look(ctx context.Context) error {
 	return nil
 }
 
+// checkRoom undoes the move if the destination's disks have filled.
+func (c *copier) checkRoom(ctx context.Context) error {
+	if c.progress.Records-c.hadRoomAt < roomGap {
+		return nil
+	}
+	destination, err := c.Cells.Standing(ctx, c.move.To, c.Tenant)
+	if c.hadRoomAt = c.progress.Records; err == nil && destination.DisksFull {
+		return c.giveUp(ctx, c.move, ErrNoRoom)
+	}
+	return err
+}
+
 // copyPage fetches a refused page afresh, since a destination can't tell one that was long on
 // its way from one whose source's time is behind.
 func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
@@ -133,7 +153,7 @@ func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
 }
 
 func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
-	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept, c.parked)
+	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept, c.parked, c.events)
 	if err != nil {
 		return false, err
 	}
@@ -143,6 +163,12 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	if err := c.checkVersion(ctx, page.Version); err != nil {
 		return false, err
 	}
+	if len(page.Residents) > 0 {
+		if c.Residents == nil {
+			return false, c.giveUp(ctx, c.move, ErrHasResidents)
+		}
+		return false, c.Residents(ctx, page.Residents) // The same page is then read again.
+	}
 	if page.Unplanned != "" {
 		return false, c.giveUp(ctx, c.move, fmt.Errorf("%s %s: %w", c.App.Words.Task, page.Unplanned, ErrUnplanned))
 	}
@@ -150,6 +176,7 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 		return false, err
 	}
 	c.swept, c.parked, c.parkedTail = page.SweptThrough, page.ParkedThrough, page.ParkedTail
+	c.events, c.moreEvents = page.Events.End(), page.Events.GetMore()
 	p := &c.progress
 	p.Records, p.Slot, p.LastSlot = p.Records+len(page.Records)+len(page.Parked), page.Through, max(p.LastSlot, page.Through)
 	c.Copied(*p)

@@ -36,15 +36,21 @@ var ErrUnplanned = errors.New("this build's rules can't plan it, and what it did
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
+// ErrOvertaken is why a tenant is not where this move was to take it.
+var ErrOvertaken = errors.New("another command's move came first")
+
 // ErrTimesDiffer is why a tenant may not go to a cell that would age its histories.
 var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, so what is recent would stop counting early")
+
+// ErrNoRoom is why a tenant may not go to a cell that would refuse its tasks, and that its records could stop.
+var ErrNoRoom = errors.New("the destination's disks are full")
 
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
 	Names() []string
 	Standing(ctx context.Context, cell, tenant string) (*wire.Standing, error)
 	Tenancies(ctx context.Context, cell string) (*wire.Tenancies, error)
-	Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error)
+	Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error)
 	Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error
 	Pause(ctx context.Context, d time.Duration) error
 }
@@ -57,11 +63,24 @@ type Mover struct {
 	Tenant string
 	// ShortenRetention lets the destination drop the records that are past its own retention.
 	ShortenRetention bool
+	// Residents, if set, moves those tenants away, for whom a rest can't move.
+	Residents func(ctx context.Context, tenants []string) error
+	// Retired names the cells that are gone for good.
+	Retired []string
+	// Plan is nil for a person's move.
+	Plan *Plan
 	// Say is told of each stage, and Copied of each page.
 	Say    func(format string, args ...any)
 	Copied func(Progress)
 	// Untold is given each cell that could not be told where the tenant is now.
 	Untold func(cell string, why error)
+}
+
+// A Plan is what a balancer knew. Its move fails with ErrOvertaken if that is out of date.
+type Plan struct {
+	From *wire.Home
+	// US and AfterUS are as in a wire.Move.
+	US, AfterUS int64
 }
 
 // announceTimeout keeps a cell that is down from holding up the end of a move.
@@ -93,12 +112,22 @@ func (m Mover) Move(ctx context.Context, to string) error {
 		m.Say("cell %s serves %s", to, m.Tenant)
 		why = nil
 	} else if why == nil {
-		why = errors.New("another command has moved it on")
+		why = ErrOvertaken
 	}
 	if why = errors.Join(why, m.announce(ctx, owner)); why != nil {
 		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, owner.Cell, why)
 	}
 	return nil
+}
+
+// FinishOrMove is Move for one who would as soon have the tenant in the cell that it is already going to. It returns that cell.
+func (m Mover) FinishOrMove(ctx context.Context, to string) (string, error) {
+	owner, err := m.locate(ctx, to)
+	if err != nil {
+		return "", err
+	}
+	to = cmp.Or(owner.Tenant.Move.GetTo(), to)
+	return to, m.Move(ctx, to)
 }
 
 // undoIfItShortens keeps a run that is to drop no record from taking up a move that would. It returns the owner afterwards.
@@ -199,6 +228,14 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 			}
 		case home.GetCell() == cell:
 			return standing, nil
+		case home.GetFollows() != "":
+			rest := m
+			rest.Tenant = home.Follows
+			owner, err := rest.follow(ctx, cell)
+			if err != nil {
+				return nil, err
+			}
+			cell, told = owner.Cell, nil
 		default:
 			cell, told = home.GetCell(), home
 		}
@@ -221,8 +258,16 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		source.NowMs = later.NowMs
 	}
 	switch {
+	case m.Plan != nil && (m.Plan.From.Cell != source.Cell || m.Plan.From.Arrived != source.Tenant.Home.Arrived):
+		return ErrOvertaken
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
+	case source.Waits, destination.Waits:
+		return m.giveUp(ctx, move, m.errWaits())
+	case destination.TurnsAway:
+		return m.giveUp(ctx, move, fmt.Errorf("cell %s is being retired", to))
+	case destination.DisksFull:
+		return m.giveUp(ctx, move, ErrNoRoom)
 	case source.InDoubt > 0:
 		return m.giveUp(ctx, move, m.errInDoubt(source))
 	case !destination.Version.Covers(source.Version):
@@ -234,9 +279,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	case transfer.TooFarAhead(destination.NowMs, source.NowMs):
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
-		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
-		move.ShortensRetention = m.ShortenRetention
-		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
+		if move, err = m.offer(ctx, source, to); err != nil {
 			return err
 		}
 	}
@@ -254,6 +297,9 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	if destination.Tenant.Move == nil {
 		return ErrOutOfStep
 	}
+	if destination.DisksFull {
+		return m.giveUp(ctx, move, ErrNoRoom)
+	}
 	// Now that both cells are in the move, neither reassigns the tenant.
 	if source, err = m.Cells.Standing(ctx, move.From, m.Tenant); err != nil {
 		return err
@@ -263,6 +309,25 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	}
 	m.Say("handing over")
 	return m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: destination.Tenant.Move}})
+}
+
+func (m Mover) offer(ctx context.Context, source *wire.Standing, to string) (*wire.Move, error) {
+	if source.Waits {
+		return nil, m.errWaits()
+	}
+	move := &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to, ShortensRetention: m.ShortenRetention}
+	if m.Plan != nil {
+		move.PlanUs, move.AfterPlanUs = m.Plan.US, m.Plan.AfterUS
+	}
+	err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}})
+	if m.Plan != nil && errors.Is(err, ErrOutOfStep) {
+		err = ErrOvertaken
+	}
+	return move, err
+}
+
+func (m Mover) errWaits() error {
+	return errors.New(m.App.Say("that must wait until `{name} unfence` has been given a missing action log: see `{name} status`"))
 }
 
 func (m Mover) errInDoubt(source *wire.Standing) error {

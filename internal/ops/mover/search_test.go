@@ -21,7 +21,7 @@ import (
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
-	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -54,9 +54,9 @@ func (d *busyDeployment) Step(ctx context.Context, cell, hospital string, step *
 	return d.deployment.Step(ctx, cell, hospital, step)
 }
 
-func (d *busyDeployment) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (d *busyDeployment) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	c := d.byName[cell]
-	if page := c.View(c.Disk).Fill(c.BlankPage(hospital, after, sweptAfter, parkedAfter)); page != nil {
+	if page := c.View(c.Disk).Fill(c.BlankPage(hospital, after, sweptAfter, parkedAfter, eventsAfter)); page != nil {
 		return page, nil
 	}
 	return nil, mover.ErrOutOfStep
@@ -160,7 +160,7 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	}
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
-		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+		r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 		r.Despite = d.idleSigns()
 		for system := range replies {
 			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
@@ -338,7 +338,7 @@ var longAgo = time.Unix(1, 0)
 
 // idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
 func (d *busyDeployment) idleSigns() (signs []string) {
-	signs = []string{operator.DespiteLostAt}
+	signs = []string{recovery.DespiteLostAt}
 	for system := range replies {
 		signs = append(signs, system+":pending") // No system has settle.
 		if d.logs[system] == "" {

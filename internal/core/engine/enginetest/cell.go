@@ -213,6 +213,14 @@ func (c *Cell) Lag(ticks int) {
 	}
 }
 
+// FillDisks makes a tick that says that too few replicas have room. The next ordinary one ends that.
+func (c *Cell) FillDisks() {
+	c.t.Helper()
+	entry := c.tickBy(0, make(Clocks, 5))
+	entry.DisksFull = true
+	c.commit(entry)
+}
+
 // Outage lets time pass in which every machine reboots, and then ticks.
 func (c *Cell) Outage(length time.Duration, clocks Clocks) {
 	c.t.Helper()
@@ -284,7 +292,7 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 
 // Page returns the next page of a move, as of now.
 func (c *Cell) Page(tenant string, after uint64) *wire.Page {
-	return c.View(c.Disk).Fill(c.BlankPage(tenant, after, nil, 0))
+	return c.View(c.Disk).Fill(c.BlankPage(tenant, after, nil, 0, nil))
 }
 
 // Export returns the records after that slot, as of now.

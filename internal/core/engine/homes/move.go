@@ -20,6 +20,8 @@ type Work interface {
 	InDoubt(tenant string) uint64
 	// Place gives each of them a position, and returns the cell's last.
 	Place(tenant string) (lastPosition uint64)
+	// Listed follows the first Keep of a tenant that began in this cell.
+	Listed(native *wire.Tenancy)
 	// Left and Arrived follow a hand-over and a receipt.
 	Left(tenant string)
 	Arrived(home *wire.Home)
@@ -39,13 +41,13 @@ func SameMove(a, b *wire.Move) bool {
 
 // AtStage returns a copy of the move.
 func AtStage(move *wire.Move, stage wire.Move_Stage) *wire.Move {
-	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, ShortensRetention: move.ShortensRetention, Stage: stage}
+	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, ShortensRetention: move.ShortensRetention, PlanUs: move.PlanUs, Stage: stage}
 }
 
 // outgoing returns the move's tenant if this cell is its source, and it is neither
 // done nor undone.
 func (h *Homes) outgoing(move *wire.Move) *wire.Tenancy {
-	if tenant := h.Tenancy(move.GetTenant()); SameMove(tenant.GetMove(), move) && move.From == h.cell {
+	if tenant := h.own(move.GetTenant()); SameMove(tenant.GetMove(), move) && move.From == h.cell {
 		return tenant
 	}
 	return nil
@@ -61,9 +63,25 @@ func (h *Homes) Offer(move *wire.Move) bool {
 		move.From != h.cell || move.To == h.cell || move.To == "" {
 		return false
 	}
+	if last := LastPlanUS(h.cell, h.tenants); move.PlanUs != 0 && move.PlanUs != last && move.AfterPlanUs < last {
+		return false // Two balancers that each moved half of the load would move it all.
+	}
 	tenant.Move = AtStage(move, wire.Move_OFFERED)
 	h.Keep(tenant)
 	return true
+}
+
+// LastPlanUS names the latest plan of a balancer that is moving, or has moved, one of those tenants out of the cell.
+func LastPlanUS(cell string, tenants []*wire.Tenancy) (us int64) {
+	for _, tenant := range tenants {
+		if tenant.Move.GetFrom() == cell {
+			us = max(us, tenant.Move.PlanUs)
+		}
+		if tenant.Home.From == cell {
+			us = max(us, tenant.Home.PlanUs)
+		}
+	}
+	return us
 }
 
 // Freeze stops the tenant's admissions.
@@ -100,7 +118,7 @@ func (h *Homes) HandOver(move *wire.Move) bool {
 // Undo may come to the destination too, if the source has been restored and has forgotten the move.
 // Should the move prove to have been handed over after all, its records are copied again.
 func (h *Homes) Undo(move *wire.Move) bool {
-	tenant := h.Tenancy(move.GetTenant())
+	tenant := h.own(move.GetTenant())
 	if !SameMove(tenant.GetMove(), move) || tenant.Awaited != nil {
 		return false
 	}
@@ -139,6 +157,9 @@ func (h *Homes) rehome(tenant *wire.Tenancy, home *wire.Home) {
 
 // Learn takes the news of how a move has ended.
 func (h *Homes) Learn(home *wire.Home) bool {
+	if home.GetFollows() != "" {
+		return true // If it were kept, it would stay behind when its rest moved.
+	}
 	tenant := h.TenancyOrFounding(home.GetTenant())
 	tenant.Home = WithForgottenMove(tenant.Home, home.GetForgottenMove())
 	switch order := Compare(home, tenant.Home); {
@@ -164,6 +185,7 @@ func (h *Homes) Take(tenant *wire.Tenancy, home *wire.Home) bool {
 		if tenant.SecondSet = tenant.CopiesToSecondSet; home.Version > tenant.Awaited.GetVersion() {
 			tenant.Received = home.Version
 		}
+		tenant.SkippedMoves = 0
 		h.work.Arrived(home)
 	case home.Arrived == 0 || home.From == "" || home.From == h.cell:
 		return false

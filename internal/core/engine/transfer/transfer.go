@@ -15,7 +15,10 @@ import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/engine/table"
+	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -23,7 +26,7 @@ import (
 // BlankPage begins the next page of a tenant's records for its destination, which a
 // view of this same moment must Fill. It returns nil unless this cell is the source of
 // a move of that tenant, or has had it before its present cell, which may have lost them.
-func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parkedAfter uint64) *wire.Page {
+func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) *wire.Page {
 	tenant := cp.Homes.TenancyOrFounding(name)
 	move, last := proto.CloneOf(tenant.Move), cp.Homes.Drained(name)
 	queue, again := cp.Queues.OrEmpty(name), tenant.Home.From == cp.Cell || tenant.Stay > 0 && tenant.Home.Cell != cp.Cell
@@ -33,16 +36,15 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 	if move.GetFrom() != cp.Cell || after > cp.Table.Records.Last() {
 		return nil
 	}
-	if !again && (cp.State.Fence != nil || queue.BeforeFence > queue.Live) {
+	if !again && (cp.Now.IsFenced() || queue.BeforeFence > queue.Live) {
 		return nil // Its queue may still have tasks that a replay has ended, whose records they would hide.
 	}
 	page := &wire.Page{
-		Move: move, Version: cp.State.Version, After: after, SweptAfter: sweptAfter, Last: last, AsOf: cp.State.Lineage.Index, Incarnation: cp.State.Incarnation,
-		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.State.NowMs, Shelter: cp.Ages.ShelterOf(name),
+		Move: move, Version: cp.Now.Version(), After: after, SweptAfter: sweptAfter, Last: last, AsOf: cp.Now.Lineage().Index, Incarnation: cp.Now.Incarnation(),
+		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.Now.MS(), Shelter: cp.Ages.ShelterOf(name),
 		KeptWindowMs: cp.Ages.KeptWindowMS(), OutlivedMs: cp.Ages.OutlivedMS(name), SecondSet: tenant.SecondSet, Retentions: cp.Ages.RetentionsFor(move),
+		Events: cp.Events.BlankPage(name, eventsAfter),
 	}
-	standing := cp.Events.Standing(name, max(cp.State.GoneMs, cp.Ages.ExpiredMS()))
-	page.History, page.GoneMs = standing.History, standing.GoneMS
 	if page.Again = again; again {
 		page.Arrived, page.Stay, page.Received = tenant.Home.Arrived, tenant.Stay, tenant.Received
 	} else {
@@ -52,7 +54,44 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 		page.Incidents = cp.Incidents.Copy(func(incident *wire.Incident) bool { return incidents.TenantOf(incident) == name })
 		page.NamedBy = cp.Ages.TextsThatNamed()
 	}
+	if homes.IsRest(name) {
+		cp.beginRest(page)
+	}
 	return page
+}
+
+// beginRest adds the tenants that have something which no view shows, and the rest itself, by which
+// the view knows such a page. The view keeps those that follow the rest.
+func (cp *Copier) beginRest(page *wire.Page) {
+	page.Residents = append(cp.Host.Busy(), page.Move.Tenant)
+	for _, queue := range cp.Queues.All() {
+		page.Residents = append(page.Residents, queue.Tenant)
+	}
+	for _, incident := range cp.Incidents.All() {
+		page.Residents = append(page.Residents, incidents.TenantOf(incident))
+	}
+	if page.Last {
+		for _, home := range cp.Homes.Strays(page.Move.Tenant) {
+			page.Strays = append(page.Strays, proto.CloneOf(home))
+		}
+	}
+}
+
+// TakeOrphans is for the start of a replay. It takes each tenant that the cell awaits, and that only
+// retired cells could give again, as it would from a cell that had lost everything.
+func (cp *Copier) TakeOrphans(retired []string) {
+	isThere := func(left *wire.Departure) bool { return left.Cell != cp.Cell && !slices.Contains(retired, left.Cell) }
+	for _, tenant := range slices.Clone(cp.Homes.All()) {
+		home := tenant.Awaited
+		if home == nil || !slices.Contains(retired, home.From) || slices.ContainsFunc(home.Departures, isThere) {
+			continue
+		}
+		tenant.CopiedFrom = ""
+		blank := &wire.Page{Move: homes.MoveInto(home, home.From), Version: cp.Now.Version(), NowMs: cp.Now.MS(), SweptThrough: []byte(view.SweepEnd), Again: true, Last: true}
+		if cp.CopyPage(blank) == TakenPage {
+			cp.Homes.Learn(home)
+		}
+	}
 }
 
 // maxLeadMS is how far a move's destination may be ahead of its source.
@@ -66,9 +105,9 @@ func TooFarAhead(destinationMS, sourceMS int64) bool { return destinationMS-maxL
 // wouldForgetEarly reports whether a task's date is still to come and beyond this cell's retention, as its own cell
 // may let dates lie far ahead. Once it had expired, every new request of its tenant would be too old until that date.
 func (cp *Copier) wouldForgetEarly(tasks []*wire.Task) bool {
-	leadMS := max(cp.Ages.RetentionMS(), cp.State.Settings.GetAheadMs()+celltime.MaxStepMS) // Clocks that lead let that much in here too.
+	leadMS := max(cp.Ages.RetentionMS(), cp.Now.Settings().GetAheadMs()+celltime.MaxStepMS) // Clocks that lead let that much in here too.
 	return slices.ContainsFunc(tasks, func(task *wire.Task) bool {
-		return ondisk.DateMS(cp.State.Settings, task, cp.Host.PlanOf(task)) > max(cp.State.NowMs, task.AdmittedMs+leadMS)
+		return ondisk.DateMS(cp.Now.Settings(), task, cp.Host.PlanOf(task)) > max(cp.Now.MS(), task.AdmittedMs+leadMS)
 	})
 }
 
@@ -91,15 +130,19 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	}
 	if move.GetTo() != cp.Cell || move.From == cp.Cell || tenant.Home.Cell == cp.Cell ||
 		move.Version <= tenant.Home.Version || move.Version < tenant.Move.GetVersion() || page.After > copied ||
-		TooFarAhead(cp.State.NowMs, page.NowMs) {
+		TooFarAhead(cp.Now.MS(), page.NowMs) {
 		return OutOfStepPage
 	}
-	if !cp.State.Version.Covers(page.Version) {
+	if !page.Again && cp.Homes.TurnsAway(move.Tenant) {
+		return OutOfStepPage
+	}
+	if !cp.Now.Version().Covers(page.Version) || len(page.Residents) > 0 {
 		return MalformedPage
 	}
 	swept := sweptBefore(tenant, page, copied)
-	parkedThrough := cp.parkedCopied(move, resumed)
-	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
+	parkedThrough, eventsThrough := cp.parkedCopied(move, resumed), events.Copied(tenant, page.Events)
+	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Events.GetAfter() > eventsThrough ||
+		page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
 		return OutOfStepPage
 	}
 	if page.Again && !cp.Host.Replaying() {
@@ -109,12 +152,15 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	if page.AsOf < asOf {
 		// It was delayed, and its values may be older than those that this cell has.
 		if page.Through > copied || string(page.SweptThrough) > string(swept) || page.ParkedThrough > parkedThrough ||
-			page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
+			page.Events.GetThrough() > eventsThrough || page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
 			return OutOfStepPage
 		}
 		return TakenPage
 	}
-	cp.State.WidestWindowMs = max(cp.State.WidestWindowMs, page.KeptWindowMs)
+	if !cp.Homes.TakeStrays(page.Strays) {
+		return OutOfStepPage
+	}
+	cp.Ages.NoteWindow(page.KeptWindowMs)
 	cp.Ages.TakeShelter(tenant, page.Shelter)
 	secondSet := cp.setToCopyTo(tenant, swept)
 	outdated := page.Again && page.Stay < tenant.Stay
@@ -123,8 +169,8 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	}
 	records, plans, ok := cp.decodePage(page)
 	parked, resumable := cp.decodeParked(page)
-	if !ok || !resumable || page.Unplanned != "" || !incidents.AreSound(page) || cp.wouldForgetEarly(records) || cp.wouldForgetEarly(parked) ||
-		!outdated && !cp.adoptValues(page, secondSet) {
+	if !ok || !resumable || page.Unplanned != "" || !incidents.AreSound(page) || !events.AreSound(page) ||
+		cp.wouldForgetEarly(records) || cp.wouldForgetEarly(parked) || !outdated && !cp.adoptValues(page, secondSet) {
 		return MalformedPage
 	}
 	for _, promised := range page.Retentions {
@@ -133,13 +179,16 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	for _, text := range page.NamedBy {
 		cp.Ages.AdoptFormerlyAgreed(text)
 	}
+	cp.Events.Adopt(tenant, page.Events, cp.Ages.ExpiredMS())
 	for i, record := range records {
 		cp.adopt(tenant, page, record, plans[i])
 	}
 	cp.adoptParked(tenant, page, parked, resumed)
 	for _, incident := range page.Incidents {
-		if cp.Incidents.Adopt(incident) {
+		if page.Again && incident.Stray { // It came to the source after the tenant had left.
 			cp.Events.TellIncident(incident)
+		}
+		if cp.Incidents.Adopt(incident) {
 			cp.Host.Amend(incident)
 		}
 	}
@@ -150,7 +199,6 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
 	tenant.PassedOverMs = max(tenant.PassedOverMs, page.PassedOverMs)
 	cp.Ages.TakeLostTime(tenant, page)
-	cp.Events.Inherit(tenant, page)
 	if page.Last {
 		tenant.Move = homes.AtStage(move, wire.Move_COPIED)
 	} else if !resumed || !homes.SameMove(tenant.Move, move) {
@@ -193,7 +241,7 @@ func (cp *Copier) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task
 
 // forgetCopy does for an expired record of another cell what expire does for one that is stored.
 func (cp *Copier) forgetCopy(tenant *wire.Tenancy, record *wire.Task, plan *planning.Plan) {
-	tenant.ForgottenMs = max(tenant.ForgottenMs, ondisk.DateMS(cp.State.Settings, record, plan))
+	tenant.ForgottenMs = max(tenant.ForgottenMs, ondisk.DateMS(cp.Now.Settings(), record, plan))
 }
 
 // isKeptLonger reports whether another cell's record outlasts whatever has its id here. That id may
@@ -210,10 +258,11 @@ func (cp *Copier) isKeptLonger(record *wire.Task) bool {
 // A Copier makes the pages of a move, and takes them in.
 type Copier struct {
 	Cell      string
-	State     *wire.EngineState
+	Now       present.Cell
 	Table     *table.Table
 	Histories *shelf.Shelf
 	Dockets   docket.Store
+	Subjects  *subjects.Store
 	Homes     *homes.Homes
 	Incidents *incidents.Ledger
 	Ages      *ages.Ages
@@ -231,6 +280,8 @@ type Host interface {
 	CanResume(parked *wire.Task) bool
 	IsPastFailing(parked *wire.Task) bool
 	Amend(*wire.Incident)
+	// Busy has the tenant of each task in flight.
+	Busy() []string
 	Replaying() bool
 	Fence(*wire.Home)
 }

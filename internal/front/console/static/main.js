@@ -18,6 +18,10 @@ const pages = {
   cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, refusals: refusalsPage,
   [names.task]: (page) => (page.path.length === 2 ? taskPage(page) : tasksPage(page)),
 };
+for (const [name, { label, show }] of Object.entries(app.pages)) {
+  pages[name] = show;
+  $('nav').insertBefore(h('a', { href: `#${name}` }, label), $('nav [href="#doubts"]'));
+}
 const keptReadings = 120;
 
 // What the replica last said of its cell, newest last. It fires 'change'.
@@ -122,6 +126,10 @@ function warning(answered) {
     return h('p', null, h('strong', null, `Cell ${last.cell} is fenced, because it has forgotten something.`),
       ` It answers nothing and ${app.idle} until its operator acts. It had ${names.task}s up to position ${number(last.fence.position)}.`,
       last.fence.witnesses.map((w) => ` ${w.name} saw position ${number(w.position)} at ${moment(Date.parse(w.at))}.`));
+  }
+  if (answered && last.waiting && !last.halt) {
+    return h('p', null, h('strong', null, `Some ${names.tenant}s of cell ${last.cell} are still fenced.`),
+      ` They are not served until its operator has given it the action log of ${last.waiting.without.join(', ')}.`);
   }
   if (answered && last.halt) {
     return h('p', null, h('strong', null, `The whole of cell ${last.cell} is halted: ${haltCauses[last.halt] ?? last.halt}.`),
