@@ -88,7 +88,7 @@ func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 // message is the replica's to keep, but for its Raft.
 func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer, earlier := &r.peers[id], r.isEarlierLife(id, message.Lives)
-	r.vigil.Hear(id)
+	r.vigil.Hear(id, r.now)
 	if peer.incarnation != message.Incarnation {
 		if earlier && r.hears(peer) && !r.showsFork(message) {
 			return // It runs beside its replacement, and must not disturb that one.
@@ -197,7 +197,7 @@ func (r *Replica) heartbeat() {
 	r.watchForks()
 	r.askToRejoin()
 	r.relayEntries()
-	silences, caughtUp := r.keepVigil()
+	vigil := r.keepVigil()
 
 	last, silent, shims, reach := r.log.last(), r.epochs.silent, r.linkedShims(), r.reach()
 	digests, point, needsAfter := slices.Clone(r.applier.digests), r.point(), r.feedsToTell()
@@ -209,14 +209,14 @@ func (r *Replica) heartbeat() {
 		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Heartbeat = &wire.Heartbeat{
 			ClockMs: r.clockUS / 1000, Boot: r.Boot, UptimeMs: r.uptimeMS(r.now), AfterStampUs: peer.heartbeat.GetStampUs(),
-			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
+			Trusted: r.trust.trusted && !r.ousted(), Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.view.ticks,
 			SyncMs: uint32(r.SyncTime().Milliseconds()), SavedIndex: r.log.saved.index, NeedsAfter: needsAfter, DiskFull: r.diskFull,
 			Build: r.Build, Versions: r.Rules.Versions(), Stopping: r.stopping(), Joined: r.joined, Chartered: r.chartered(), Acted: r.noteToTell(), AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),
-			SilencesMs: silences, CaughtUp: caughtUp,
+			SilencesMs: vigil.SilencesMS, HeardNames: vigil.Heard, CaughtUp: vigil.CaughtUp,
 		}
 	}
 }

@@ -33,11 +33,42 @@ func (r *Replica) Obstacle(id uint64) string { return r.vigil.Obstacle(r.Machine
 func (r *Replica) hasSpares() bool { return len(r.Machines) > Size }
 
 // keepVigil returns what its heartbeats are to say.
-func (r *Replica) keepVigil() (silencesMS []uint64, caughtUp bool) {
+func (r *Replica) keepVigil() succession.Report {
 	if !r.hasSpares() {
-		return nil, false
+		return succession.Report{}
 	}
-	return r.vigil.Pass(r.ID, r.now, r.trust.trusted && r.fresh()), r.joined && r.learner.synced[r.ID] != entryID{}
+	return succession.Report{
+		SilencesMS: r.vigil.Pass(r.ID, r.now, r.trust.trusted && r.fresh()),
+		Heard:      r.vigil.Heard(r.ID, r.now, r.ReplaceAfter),
+		CaughtUp:   r.joined && r.learner.synced[r.ID] != entryID{},
+	}
+}
+
+// An ouster is the last entry that a replica refused because it takes its name, and the term of the leader that sent it.
+//
+// A machine never stores such an entry, or a later one. That entry therefore commits on three of the other
+// four disks, with all before it, and the cell can do without this one.
+type ouster struct {
+	holders *wire.Holders
+	term    uint64
+}
+
+// refuses is given the last holders among a message's entries, or nil.
+func (r *Replica) refuses(sent ouster) bool {
+	refused := r.losesNameBy(sent.holders)
+	if refused && sent.term >= r.ouster.term {
+		r.ouster = sent
+	}
+	return refused
+}
+
+func (r *Replica) losesNameBy(holders *wire.Holders) bool {
+	return succession.Ousts(succession.Later(r.vigil.Holders(), holders), r.ID, r.Host)
+}
+
+// ousted reports whether it can't help its leader to commit. Its peers must then take it for a suspect, or they would wait for it.
+func (r *Replica) ousted() bool {
+	return r.ouster.term >= r.status.GetTerm() && r.losesNameBy(r.ouster.holders)
 }
 
 // nextHolders is for a leader's entry, and is nil unless they are to change.
@@ -46,10 +77,9 @@ func (r *Replica) nextHolders() *wire.Holders {
 		return nil
 	}
 	var reports [Size]succession.Report
-	own := &reports[r.ID-1]
-	own.SilencesMS, own.CaughtUp = r.keepVigil()
+	reports[r.ID-1] = r.keepVigil()
 	for id, peer := range r.heard() {
-		reports[id-1] = succession.Report{SilencesMS: peer.heartbeat.SilencesMs, CaughtUp: peer.heartbeat.CaughtUp}
+		reports[id-1] = succession.Report{SilencesMS: peer.heartbeat.SilencesMs, Heard: peer.heartbeat.HeardNames, CaughtUp: peer.heartbeat.CaughtUp}
 	}
 	return r.vigil.Next(r.Machines, reports, r.ReplaceAfter)
 }

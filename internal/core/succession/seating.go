@@ -123,6 +123,16 @@ func (s Seating) with(id uint64, changed *wire.Holder) *wire.Holders {
 	return next
 }
 
+// Ousts reports whether the Holders have handed the name to another machine than that one.
+func Ousts(holders *wire.Holders, id uint64, machine string) bool {
+	return cmp.Or(Seating{Holders: holders}.holder(id).GetMachine(), machine) != machine
+}
+
+// Later returns the one that ranks higher.
+func Later(a, b *wire.Holders) *wire.Holders {
+	return slices.MaxFunc([]*wire.Holders{a, b}, Compare)
+}
+
 // Compare ranks Holders as the log does. Their bytes differ at one version only if a cell has forgotten its history.
 func Compare(a, b *wire.Holders) int {
 	if a == b {

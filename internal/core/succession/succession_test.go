@@ -49,17 +49,29 @@ func TestANameGoesOnlyWhenThreeMissItAndNoneHearsIt(t *testing.T) {
 	wantNext(t, v, missing(3, 1), handed(nil, 1, "s2", false))
 	wantNext(t, v, missing(2, 1), nil)
 	heard := missing(4, 1)
-	heard[1].SilencesMS[0] = 30
+	heard[1].SilencesMS[0], heard[1].Heard = 30, []uint64{1}
 	wantNext(t, v, heard, nil)
-	heard[1].SilencesMS[0] = 2000 // That one has restarted.
+	heard[1].SilencesMS = nil // That one does not serve.
+	wantNext(t, v, heard, nil)
+	heard[1] = Report{SilencesMS: []uint64{2000, 0, 0, 0, 0}} // It has restarted.
 	wantNext(t, v, heard, handed(nil, 1, "s2", false))
+}
+
+func TestANameCountsAsHeardForTheWholeWait(t *testing.T) {
+	v := &Vigil{}
+	v.Hear(2, time.Second)
+	for now, want := range map[time.Duration][]uint64{time.Second: {2, 5}, time.Second + patience - 1: {2, 5}, time.Second + patience: {5}} {
+		if got := v.Heard(5, now, patience); !slices.Equal(got, want) {
+			t.Errorf("at %v it has heard %v, want %v", now, got, want)
+		}
+	}
 }
 
 func TestOnlyTimeInWhichTheCellRanCountsAsSilence(t *testing.T) {
 	v := &Vigil{}
 	v.Pass(5, 100*time.Millisecond, true)
 	v.Pass(5, time.Hour, false)
-	v.Hear(2)
+	v.Hear(2, time.Hour)
 	if got, want := v.Pass(5, 2*time.Hour, true), []uint64{350, 250, 350, 350, 0}; !slices.Equal(got, want) {
 		t.Errorf("after an outage and a pause the silences are %v, want %v", got, want)
 	}

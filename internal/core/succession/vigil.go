@@ -23,7 +23,9 @@ type Vigil struct {
 	// These count only time in which the replica's cell ran, so the end of an outage replaces nobody.
 	silences      [size]time.Duration
 	sinceHandover time.Duration
-	words         map[string]heardWord
+	// heardAt lacks the names that have not been heard since this replica started.
+	heardAt map[uint64]time.Duration
+	words   map[string]heardWord
 }
 
 type heardWord struct {
@@ -50,7 +52,22 @@ func (v *Vigil) Learn(holders *wire.Holders) (handed []uint64) {
 }
 
 // Hear is told of every message from a name's holder, however late. One that is only slow is not silent.
-func (v *Vigil) Hear(id uint64) { v.silences[id-1] = 0 }
+func (v *Vigil) Hear(id uint64, now time.Duration) {
+	if v.heardAt == nil {
+		v.heardAt = map[uint64]time.Duration{}
+	}
+	v.silences[id-1], v.heardAt[id] = 0, now
+}
+
+// Heard returns the replica's own name, and those that it has heard within that time, whether or not its cell ran.
+func (v *Vigil) Heard(own uint64, now, within time.Duration) (ids []uint64) {
+	for id := uint64(1); id <= size; id++ {
+		if at, ever := v.heardAt[id]; id == own || ever && now-at < within {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 // HearWord takes what one of the cell's machines says of itself.
 func (v *Vigil) HearWord(machine string, word *wire.Word, now time.Duration) {
@@ -79,6 +96,7 @@ func (v *Vigil) Pass(own uint64, now time.Duration, running bool) (silencesMS []
 // A Report is what one name's holder last said, if it is heard.
 type Report struct {
 	SilencesMS []uint64
+	Heard      []uint64
 	CaughtUp   bool
 }
 
@@ -107,17 +125,15 @@ func (v *Vigil) Next(machines []Machine, reports [size]Report, replaceAfter time
 	return nil
 }
 
-// isGone needs three that have long missed the name, and none that has heard it lately.
+// isGone needs three that have missed the name for that long, and none that has heard it in that time.
 func isGone(id uint64, reports [size]Report, replaceAfter time.Duration) bool {
 	missing := 0
 	for _, report := range reports {
-		if len(report.SilencesMS) != size {
-			continue
-		}
-		if silenceMS := report.SilencesMS[id-1]; silenceMS >= uint64(replaceAfter.Milliseconds()) {
-			missing++
-		} else if silenceMS < uint64(replaceAfter.Milliseconds()/10) {
+		if slices.Contains(report.Heard, id) {
 			return false
+		}
+		if len(report.SilencesMS) == size && report.SilencesMS[id-1] >= uint64(replaceAfter.Milliseconds()) {
+			missing++
 		}
 	}
 	return missing >= quorum

@@ -437,6 +437,8 @@ type Heartbeat struct {
 	SilencesMs []uint64 `protobuf:"varint,460,rep,packed,name=silences_ms,json=silencesMs,proto3" json:"silences_ms,omitempty"`
 	// In such a cell: the sender has caught up, and has synced its log since.
 	CaughtUp bool `protobuf:"varint,461,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// In such a cell: the ids of the names that the sender has heard within timing.replace_after, with its own.
+	HeardNames []uint64 `protobuf:"varint,658,rep,packed,name=heard_names,json=heardNames,proto3" json:"heard_names,omitempty"`
 	// The sender's disk has no room to spare. See replica/room.go.
 	DiskFull      bool `protobuf:"varint,490,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -765,6 +767,13 @@ func (x *Heartbeat) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *Heartbeat) GetHeardNames() []uint64 {
+	if x != nil {
+		return x.HeardNames
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetDiskFull() bool {
@@ -2058,7 +2067,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xb4\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xd6\n" +
 	"\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
@@ -2108,7 +2117,9 @@ const file_messages_proto_rawDesc = "" +
 	"needsAfter\x12 \n" +
 	"\vsilences_ms\x18\xcc\x03 \x03(\x04R\n" +
 	"silencesMs\x12\x1c\n" +
-	"\tcaught_up\x18\xcd\x03 \x01(\bR\bcaughtUp\x12\x1c\n" +
+	"\tcaught_up\x18\xcd\x03 \x01(\bR\bcaughtUp\x12 \n" +
+	"\vheard_names\x18\x92\x05 \x03(\x04R\n" +
+	"heardNames\x12\x1c\n" +
 	"\tdisk_full\x18\xea\x03 \x01(\bR\bdiskFull\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
@@ -104,5 +108,76 @@ func TestAMachineTakesItsNameBackIfItsSuccessorIsLostFirst(t *testing.T) {
 		s.await("it serves again", func() bool { return s.cell.replicas[old.id-1] == old && old.status().Serving })
 		s.expect(old.disk == disk, "it erased its disk")
 		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+// returnsAsItsNameIsProposed has a holder come back while only two disks have the entry that takes its name.
+func (s scene) returnsAsItsNameIsProposed() (knowing, lagging []*replicaNode, mend func()) {
+	replicas, spare := s.cell.leaderFirst(), s.cell.hosts[len(s.cell.hosts)-1].idle
+	knowing, old, lagging := replicas[:2], replicas[2], replicas[3:]
+	spare.kill()
+	returns := s.isolate(old.process)
+	s.wait(2 * s.setup.replaceAfter)
+	mend = s.cut(processesOf(replicas[:3]...), processesOf(lagging...))
+	spare.start()
+	s.placed(plainDrug)
+	s.await("the handover is proposed", func() bool {
+		return slices.ContainsFunc(knowing[1].disk.entries, func(e *raftpb.Entry) bool { return wire.HeaderOf(e.Data).Holders != nil })
+	})
+	returns()
+	s.wait(2 * time.Second)
+	return knowing, lagging, mend
+}
+
+// emptyDisks does so even if a spare is catching up, which a storm counts as one of its two lost disks.
+func emptyDisks(replicas []*replicaNode) {
+	for _, r := range replicas {
+		r.crash()
+		r.disk, r.diskLost, r.passedAsCurrent = blankDisk(), true, false
+		r.host.takeDisk(r.disk)
+		r.start()
+	}
+}
+
+func TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		knowing, _, mend := s.returnsAsItsNameIsProposed()
+		mend()
+		emptyDisks(knowing)
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+// Three replicas are trusted, but one of them can't help to commit the next entry.
+func TestAHandoverEndsThoughTheTwoDisksThatLackedItAreLost(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		_, lagging, mend := s.returnsAsItsNameIsProposed()
+		mend()
+		emptyDisks(lagging)
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+func TestALeaderThatLeansOnAMachineThatIsLosingItsNameGivesWay(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		knowing, lagging, mend := s.returnsAsItsNameIsProposed()
+		mend()
+		s.part(processesOf(knowing[0]), processesOf(lagging...))
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+func TestAMachineThatOneReplicaHearsNowAndThenKeepsItsName(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		r, listener := replicas[1], replicas[2]
+		s.part([]*process{r.process}, s.allBut(r.process, listener.process))
+		for range 4 {
+			r.pause()
+			s.wait(s.setup.replaceAfter * 3 / 4)
+			r.resume()
+			s.wait(100 * ms)
+		}
+		s.expectNoHandover()
 	})
 }

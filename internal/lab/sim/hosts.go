@@ -206,6 +206,14 @@ func (r *replicaNode) countsAs(holders *wire.Holders) uint64 {
 	return id
 }
 
+// hostName is empty in a cell with no spares.
+func (r *replicaNode) hostName() string {
+	if r.host == nil {
+		return ""
+	}
+	return r.host.Name
+}
+
 func (r *replicaNode) holders() *wire.Holders { return r.core.Seating().Holders }
 
 // A following is what a shim knows of one cell's machines.

@@ -82,6 +82,8 @@ func reassigns(s setup) bool { return s.reassigning }
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
 	"a replica that is heard is replaced":                     "TestAMachineThatIsOnlySlowKeepsItsName",
+	"a machine helps to commit the loss of its name":          "TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost",
+	"suspects wait for a machine that is losing its name":     "TestAHandoverEndsThoughTheTwoDisksThatLackedItAreLost",
 	"an outage of the whole cell counts as silence":           "TestTheEndOfAnOutageReplacesNobody",
 	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",

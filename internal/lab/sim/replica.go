@@ -92,7 +92,7 @@ func (r *replicaNode) boot() {
 		ID: r.id, Cell: r.cell.name, Rules: rules, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
 		Machine: r.machine.name + 1, Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(),
 		Preferred: func([replica.Size + 1]bool) uint64 { return w.setup.preferred },
-		Machines:  r.cell.machines, ReplaceAfter: w.setup.replaceAfter,
+		Machines:  r.cell.machines, Host: r.hostName(), ReplaceAfter: w.setup.replaceAfter,
 		Instances: w.directory, Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted, Lasting: r.disk.lasting,
