@@ -117,6 +117,10 @@ var rules = map[string]rule{
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense/{id}": {thatHospital, access.Reading, true},
 
+	"POST /fhir/{hospital}/MedicationDispense": {thatHospital, access.Submitting, false},
+	"PUT /fhir/{hospital}/Patient/{id}":        {thatHospital, cancelling, false},
+	"PUT /fhir/{hospital}/Encounter/{id}":      {thatHospital, cancelling, false},
+
 	"POST /fhir/{hospital}/MedicationRequest/_search":  {thatHospital, access.Reading, true},
 	"POST /fhir/{hospital}/MedicationDispense/_search": {thatHospital, access.Reading, true},
 

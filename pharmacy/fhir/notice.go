@@ -175,10 +175,10 @@ func (t *translation) requestNamedBy(reference r4.Reference) string {
 }
 
 // notify answers a Patient or an Encounter with an OperationOutcome, since neither is kept.
-func (d *door) notify(kind string) sender {
+func (d *door) notify(kind string, may func(grant once.Grant, hospital string) error) sender {
 	return func(w http.ResponseWriter, r *http.Request, grant once.Grant, _ *pharmacy.Order) error {
 		hospital := r.PathValue("hospital")
-		if err := cmp.Or(d.service.MayTellOfPatients(grant, hospital), refuseQuery(r)); err != nil {
+		if err := cmp.Or(may(grant, hospital), refuseQuery(r)); err != nil {
 			return err
 		}
 		resource, err := d.readResource(w, r)

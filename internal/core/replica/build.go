@@ -128,6 +128,17 @@ func (r *Replica) decided() *wire.Digest {
 	return &wire.Digest{Index: r.applier.index, Value: r.view.digest}
 }
 
+// digestForLog returns a digest of the leader's that three replicas have reached, or nil if there is no new one.
+// The log outlives a leader that has diverged, whose own digest would stop every replica of a later build.
+func (r *Replica) digestForLog() *wire.Digest {
+	confirmed, waiting := r.confirmation.Confirmed().Index, r.leader.unconfirmed
+	if confirmed < waiting.GetIndex() {
+		return nil
+	}
+	r.leader.unconfirmed = r.decided()
+	return waiting
+}
+
 // shareDigest sends the digest at once to peers that run another build. They can't apply
 // an entry without it, and would otherwise wait for the next heartbeat.
 func (r *Replica) shareDigest() {

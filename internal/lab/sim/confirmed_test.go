@@ -76,3 +76,27 @@ func TestAFollowerThatReachesOnlyItsLeaderAnswersWithoutWaitingForAHeartbeat(t *
 		s.expectAnswer(s.order(plainDrug), lonely, http.StatusOK)
 	})
 }
+
+// The log outlives its leader, and a replica of another build stops at a digest there that it does not reach.
+func TestALeaderThatDecidesOtherwiseLeavesNoDigestInTheLog(t *testing.T) {
+	t.Parallel()
+	for odd := 1; odd < 5; odd++ {
+		t.Run(fmt.Sprint(odd), func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				readings := []int{1, 1, 1, 1, 1}
+				readings[odd] = 2
+				o := s.readClocks(readings...)
+				diverged, upgraded := s.cell.replicas[odd], s.cell.replicas[(odd+1)%5]
+				upgraded.crash()
+				s.await("it has stopped", func() bool { return !diverged.up })
+
+				upgraded.build = &build{Rules: upgraded.build.Rules, id: s.newBuild(false).id}
+				upgraded.start()
+				s.await("the new build serves", func() bool { return !upgraded.up || upgraded.status().Serving })
+				s.expect(upgraded.up, "%s stopped, though it decides as three peers do", upgraded)
+				s.awaitDispensed(o)
+				s.keepOneDisk()
+			})
+		})
+	}
+}
