@@ -61,7 +61,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.replica }} is silent, and no spare of cell {{ $labels.cell }} can take its name"
-          runbook: docs/operating/spares.md#when-a-cell-cant-heal
+          runbook: docs/operating/cells.md#when-a-cell-cant-heal
 
       - alert: UnidoseNoSpareReady
         expr: max by (cell) (unidose_spares_ready and on (cell, node) unidose_replica_serving == 1) == 0
@@ -69,7 +69,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} has no spare left for the next machine that is lost"
-          runbook: docs/operating/spares.md#getting-a-spare-back
+          runbook: docs/operating/cells.md#getting-a-spare-back
 
       - alert: UnidoseNodeDown
         expr: up{job=~"unidose-.*"} == 0 or unidose_responsive == 0
@@ -130,14 +130,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.replica }} disagrees with the time of cell {{ $labels.cell }}"
-          runbook: docs/operating/clocks.md#a-wrong-clock
+          runbook: docs/operating/outages.md#a-wrong-clock
 
       - alert: UnidoseMostClocksWrong
         expr: sum by (cell) (max by (cell, replica) (unidose_clock_wrong)) >= 3
         labels: {severity: page}
         annotations:
           summary: "Most clocks of cell {{ $labels.cell }} disagree with its time; at an hour apart, it halts"
-          runbook: docs/operating/clocks.md#a-wrong-clock
+          runbook: docs/operating/outages.md#a-wrong-clock
 
       - alert: UnidoseSystemOutOfReach
         expr: max by (cell, system) ((unidose_system_open - unidose_system_on_probation) and on (cell, node) unidose_replica_serving == 1) < 1
@@ -183,7 +183,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Orders of cell {{ $labels.cell }} have failed, and released nothing"
-          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
+          runbook: docs/operating/alerts.md#slow-refused-or-failing-orders
 
       - alert: UnidoseOverloaded
         expr: sum by (cell) (rate(unidose_order_answers_total{outcome="overloaded"}[1m])) > 0
@@ -191,7 +191,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} keeps answering 429"
-          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
+          runbook: docs/operating/alerts.md#slow-refused-or-failing-orders
 
       - alert: UnidoseOrdersRefused
         # A count begins at its first refusal, which increase alone would miss.
@@ -201,7 +201,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Orders of hospital {{ $labels.hospital }} are being refused, so their doses will not come"
-          runbook: docs/operating/feeds.md#a-failing-feed
+          runbook: docs/operating/alerts.md#a-failing-feed
 
       - alert: UnidoseAuthenticationFailing
         expr: sum by (cell, door) (increase(unidose_failed_authentications_total[5m])) > 10
@@ -217,7 +217,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "One order in a hundred waits over 2.5 s in cell {{ $labels.cell }}"
-          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
+          runbook: docs/operating/alerts.md#slow-refused-or-failing-orders
 
       # A certificate lasts 45 days and is renewed daily, so this is a week of failed renewals.
       - alert: UnidoseCertificateNotRenewed
@@ -250,14 +250,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A port of {{ $labels.node }} is full, and keeps closing the connections of a {{ $labels.of }}"
-          runbook: docs/operating/slow-orders.md#a-flood
+          runbook: docs/operating/alerts.md#a-flood
 
       - alert: UnidoseLeaderFlapping
         expr: max by (cell) (changes(unidose_replica_term[15m])) > 6
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} keeps holding elections"
-          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
+          runbook: docs/operating/alerts.md#slow-refused-or-failing-orders
 
       - alert: UnidoseBackupStale
         expr: min by (cell) (unidose_backup_age_seconds and on (node) unidose_replica_serving == 1) > 15 * 60

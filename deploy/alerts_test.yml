@@ -30,12 +30,12 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {cell: a, replica: a2, severity: ticket}
-            exp_annotations: {summary: "a2 is silent, and no spare of cell a can take its name", runbook: docs/operating/spares.md#when-a-cell-cant-heal}
+            exp_annotations: {summary: "a2 is silent, and no spare of cell a can take its name", runbook: docs/operating/cells.md#when-a-cell-cant-heal}
       - alertname: UnidoseNoSpareReady
         eval_time: 61m
         exp_alerts:
           - exp_labels: {cell: a, severity: ticket}
-            exp_annotations: {summary: Cell a has no spare left for the next machine that is lost, runbook: docs/operating/spares.md#getting-a-spare-back}
+            exp_annotations: {summary: Cell a has no spare left for the next machine that is lost, runbook: docs/operating/cells.md#getting-a-spare-back}
 
   - name: owed calls page before they reach their limit
     interval: 15s
@@ -156,7 +156,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {cell: a, severity: page}
-            exp_annotations: {summary: "Orders of cell a have failed, and released nothing", runbook: "docs/operating/slow-orders.md#slow-refused-or-failing-orders"}
+            exp_annotations: {summary: "Orders of cell a have failed, and released nothing", runbook: "docs/operating/alerts.md#slow-refused-or-failing-orders"}
       - {alertname: UnidoseOrdersFailing, eval_time: 9m, exp_alerts: []}
 
   - name: a hospital's first refusal is noticed, and so is a later one
@@ -169,7 +169,7 @@ tests:
         eval_time: 6m
         exp_alerts: &refused
           - exp_labels: {cell: a, hospital: h1, severity: ticket}
-            exp_annotations: {summary: "Orders of hospital h1 are being refused, so their doses will not come", runbook: docs/operating/feeds.md#a-failing-feed}
+            exp_annotations: {summary: "Orders of hospital h1 are being refused, so their doses will not come", runbook: docs/operating/alerts.md#a-failing-feed}
       - {alertname: UnidoseOrdersRefused, eval_time: 20m, exp_alerts: []}
       - {alertname: UnidoseOrdersRefused, eval_time: 28m, exp_alerts: *refused}
 

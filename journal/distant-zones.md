@@ -39,7 +39,7 @@ Without `--standby`, the loss of the shims' zone failed every order after 30 s. 
 
 ## What it costs
 
-The floor is four commits. That is 120 ms with the leader in z1 or z2, and 180 in z3. Once z1 is gone it is 300, with the hospitals' own four crossings. [The page](../docs/operating/distant-zones.md#what-it-costs) has the runs.
+The floor is four commits. That is 120 ms with the leader in z1 or z2, and 180 in z3. Once z1 is gone it is 300, with the hospitals' own four crossings. [The page](../docs/operating/deploying.md#distant-zones) has the runs.
 
 A layout with no standbys was also tried, with the shims, the systems and the clients in a fourth place and 60 ms between any two. The median added wait was 506 ms, against a floor of 480. The cut of the leader's zone failed no order, and the longest wait was 1,480 ms.
 

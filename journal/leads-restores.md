@@ -18,7 +18,7 @@ These are what earlier tests left unproven. Each was read against today's code, 
 
 | Lead | Result |
 | --- | --- |
-| The timer for keys copies to a host's name, which may be the old machine after `readdress`. | True of the sample unit, whose way of copying is the operator's. [The steps](../docs/operating/machines.md) now begin by pointing that name at the new machine. No code changed. |
+| The timer for keys copies to a host's name, which may be the old machine after `readdress`. | True of the sample unit, whose way of copying is the operator's. [The steps](../docs/operating/cells.md#a-machine-at-a-new-address) now begin by pointing that name at the new machine. No code changed. |
 | A shim notes no call whose reply lacks a `ref`. | By reading, true and intended. Such a reply may be a gateway's, and whole logs would be refused for it. The instance is then checked as one that no shim saw, which is [N886](bugs/N886-stale-logs-pass-with-no-shim.md). |
 | After a restore, records were read 5 to 10 s past their retention. | By reading, no fault. Nothing expires while a cell awaits its replay, and a rebuilt order ends anew. Not played. |
 | A backup `--with-keys` from before a rotation brings back the old authority, and an old `ca.key` fails a restore. | True. A backup can't know of a later rotation. The refusal now says what to do, and the page on keys says to back up and copy the key again. |

@@ -50,7 +50,7 @@ The third came nearest. It took some 80 lines, a new field of the replicated sta
 **No rule on the logs can be right either.** In the second history above, let the systems' clocks jump ten hours ahead just before the dose, and give both histories an earlier dose. When that was played, the saved states, the disks and every line of every log
 were the same. A jump of all the systems at once is unlikely, unless they share a time server. So a rule could bet against it, by asking that every log show the same growth, but that was not written. It would mend no more than the third attempt did.
 
-**To avoid it,** restore disks and not memory, and boot with right clocks. If machines were resumed with their memory, set their clocks while the replicas run, and run `confirm-time` before any reboot. The [runbook](../../docs/operating/clocks.md#machines-restored-with-their-memory) has the steps, and
+**To avoid it,** restore disks and not memory, and boot with right clocks. If machines were resumed with their memory, set their clocks while the replicas run, and run `confirm-time` before any reboot. The [runbook](../../docs/operating/outages.md#machines-restored-with-their-memory) has the steps, and
 `TestADoseCountsForAWholeDayIfTheTimeIsConfirmedBeforeAResumedCellIsRebooted` plays them.
 
 **Reviewed.** A second model ran the proof's test, read it against what an entry carries, and made the attempts. The proof holds: an entry's stamp, wall clocks and uptimes are all the replicas' own, and those were resumed together.

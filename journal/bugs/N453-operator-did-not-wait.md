@@ -3,7 +3,7 @@
 **Showed** in 1 of 30,000 seeds, 35735256134055, as no progress. All five clocks were 13 days ahead from the cell's founding, for longer than its retention.
 
 **Cause: the check.** The cell had refused every order as too old, but had taken a cancellation, and then let it expire. A cancellation that overtakes its order has only the cell's date.
-So `confirm-time` declined to go back, and said until when, as docs/operating/clocks.md describes. The simulated operator only asked again. Orders never bring this about there, since their clients' clocks are right.
+So `confirm-time` declined to go back, and said until when, as docs/operating/outages.md#clocks describes. The simulated operator only asked again. Orders never bring this about there, since their clients' clocks are right.
 
 **Not chosen:** to give such a cancellation no date. Its date is what keeps its order out if the window is widened after it has expired.
 

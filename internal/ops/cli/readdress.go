@@ -21,7 +21,7 @@ It changes DIR/{name}.toml, gives those nodes new keys, and brings the bundles u
 date. No node need be running, and comments that you added to the file are not kept.
 
 The other nodes dial the new address as soon as their copy of the file has it, with
-no restart. See docs/operating/machines.md.`,
+no restart. See docs/operating/cells.md#a-machine-at-a-new-address.`,
 		Example: "  {name} readdress run db3=10.2.0.17",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
