@@ -20,7 +20,7 @@ None was measured against another. In a cell with no spares no byte on the wire 
 - **The holders are beside the engine, and not in it.** They are in a tick's header and in a checkpoint, as the proposals' numbers are. A backup therefore can't bring back dead machines, and the oracle compares what it did.
 - **They are also in a file, and each machine repeats them four times a second.** A shim, a spare and a machine that returns don't read the log. A machine tells only what it has synced, so what a spare has acted on outlasts a power cut.
 - **Who is believed.** A machine takes one replica's word, as Raft does, and never a lone spare's. A shim needs three machines, since it must outvote two. A shim keeps nothing, and goes back if three say so: one that only went forward would ignore a cell that was put back on old disks.
-- **Silence counts only while the cell runs,** at three replicas, and any that hears the name has a veto. By the wall clock, the end of every long partition would replace the two that reconnect last.
+- **Silence counts only while the cell runs,** at three replicas, and any that has heard the name in that time has a veto ([N2821](bugs/N2821-heard-machine-is-replaced.md)). By the wall clock, the end of every long partition would replace the two that reconnect last.
 - **One name at a time.** A handover trades a disk that may return for a blank one. With two at once, one more loss leaves two trusted replicas even if both old machines come back. The second waits at most `replace_after`, so a stuck successor blocks nothing.
 - **A returned machine may take back only its own name until it has erased.** Otherwise a successor that died early would leave it useless for good.
 - **A change of post starts the process again,** under the same id. Nothing of a lost name stays in memory, and no shutdown path had to become reusable.
@@ -36,6 +36,27 @@ None was measured against another. In a cell with no spares no byte on the wire 
 - The marker was named for the replica. On one machine a successor would have shared it with the machine that it replaced.
 - The preferred leader goes by the file, and not by the holders. Two replicas that started under different holders would each have preferred the other.
 
+## A handover needs three of the other four
+
+The old holder could acknowledge its own handover, and the entry was then on two disks that count ([N2820](bugs/N2820-ousted-machine-commits-its-ouster.md)).
+
+| Way | Verdict |
+| --- | --- |
+| The leader ignores that name once it has proposed | The next leader inherits the entry and not the rule. Every leader would have to search its log. |
+| Two entries, of which the first is a barrier | The second has the same race as the one had. |
+| The holder stores the entry, and does not acknowledge it | It may then be elected, and count its own copy. The rule must also outlast a restart. |
+| **The holder does not store it** | Built. It needs no state on disk, and a log that lacks a committed entry wins no election. |
+
+It costs no service. With only the old holder and two others left, the entry now waits. Before, it committed and the cell then stopped.
+Our first form had a flag of its own in the heartbeat, which only suspects read. A leader's reach, its reserves and its successors all ask the same question, so the holder now says that it is not trusted.
+
+## A name that is taken from a live holder
+
+Seed 43864257688971266, at 9cf272f3, applies a handover 8 ms after an election, while the holder is up. That entry was eight seconds old: a new leader's first entry has no handover, and its next tick had not come.
+It dates from the first term, in which that machine was down for longer than `replace_after`. Disks that took a second a write, and then a crash of all five, kept it from committing.
+So the holder had been silent for long enough. Raft can't take back an entry that may be committed, and a holder that returns after the proposal loses its name.
+
 ## What is left
 
 A cell that loses two more machines while a spare is catching up stops, even if the old holder has returned with a whole disk. That disk is kept. To let it count until its successor does would need two links for one name.
+Only two whole replicas are left then, so no rule of counting could serve. Nothing should be lost, by the section above, but no model has three blank disks, and the storms and the guarantees still count such a spare as one of two lost disks.

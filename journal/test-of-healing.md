@@ -45,7 +45,7 @@ It was not mended. These ways were weighed:
 | The spare catches up first, and the handover comes second | This is the right one. It needs a second link for one name, a new model, and patients' data at a machine with no name. |
 
 By reading, the argument above has one gap. The old holder may return in the instant of the handover, and acknowledge that entry in place of two replicas that lag.
-If both other disks that have it are then lost, an entry is forgotten with two lost disks, and the cell is fenced if a shim remembers. [The guarantees](../docs/guarantees.md) count the spare as a lost disk for this reason. It was not reproduced.
+If both other disks that have it are then lost, an entry is forgotten with two lost disks, and the cell is fenced if a shim remembers. [The guarantees](../docs/guarantees.md) count the spare as a lost disk for this reason. It was later reproduced and mended, as [N2820](bugs/N2820-ousted-machine-commits-its-ouster.md).
 
 ## Seen, and left
 
