@@ -48,7 +48,7 @@ The old holder could acknowledge its own handover, and the entry was then on two
 | **The holder does not store it** | Built. It needs no state on disk, and a log that lacks a committed entry wins no election. |
 
 It costs no service. With only the old holder and two others left, the entry now waits. Before, it committed and the cell then stopped.
-Our first form had a flag of its own in the heartbeat, which only suspects read. A leader's reach, its reserves and its successors all ask the same question, so the holder now says that it is not trusted.
+Our first form had a flag of its own in the heartbeat, which only suspects read. A leader's reach and its choice of a successor ask the same question, so the holder now says that it is not trusted.
 
 ## A name that is taken from a live holder
 
