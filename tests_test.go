@@ -54,14 +54,13 @@ func TestEachSeedThatOnceFailedHasATestThatBuildsItsCase(t *testing.T) {
 
 func TestEachTestThatIsSaidToHoldAPromiseExists(t *testing.T) {
 	declared := declaredTests(t)
-	_, promises, _ := strings.Cut(textOf(t, "docs/testing.md"), "## Which test holds which promise")
-	named := namedTest.FindAllStringSubmatch(promises, -1)
+	named := namedTest.FindAllStringSubmatch(textOf(t, "e2e/README.md"), -1)
 	if len(named) == 0 {
 		t.Fatal("the page names no test")
 	}
 	for _, match := range named {
 		if !declared["Test"+match[1]] {
-			t.Errorf("docs/testing.md names %s, which has gone", match[1])
+			t.Errorf("e2e/README.md names %s, which has gone", match[1])
 		}
 	}
 }

@@ -8,7 +8,7 @@ from .evidence import Evidence
 # A record is millions of objects with no cycles, and Python would spend most of its time looking for some.
 gc.set_threshold(1_000_000)
 
-# The names are those of docs/testing.md. Each rule yields a sentence for each violation.
+# The names are those of e2e/README.md. Each rule yields a sentence for each violation.
 RULES = {
     "at-most-once": calls.at_most_once,
     "exactly-once": calls.exactly_once,
