@@ -139,7 +139,7 @@ func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...O
 		t.Log("Some requests have no date, so these runs keep records for good. A real cell forgets them, and " +
 			"then takes a late resend for a new request. See Plan.Dated.")
 	}
-	reached, failed := simulate(t.Context(), subject.load, o)
+	reached, failed := simulate(t, subject.load, o)
 	if err := subject.changedRequest(); err != nil {
 		t.Fatal(err)
 	}
@@ -153,12 +153,15 @@ func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...O
 }
 
 // simulate stops soon after a seed has failed, and returns the lowest that did.
-func simulate(ctx context.Context, load *workload.Workload, o options) (reached sim.Counts, failed *sim.Result) {
+func simulate(t testing.TB, load *workload.Workload, o options) (reached sim.Counts, failed *sim.Result) {
 	defer debug.SetGCPercent(debug.SetGCPercent(sim.GCPercent))
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	reached = sim.Counts{}
+	reached, played := sim.Counts{}, 0
 	take := func(result sim.Result) {
+		if played++; played%100 == 0 {
+			t.Logf("%d of %d seeds are played", played, o.seeds)
+		}
 		if reached.Add(result.Reached); result.Err != nil && (failed == nil || result.Seed < failed.Seed) {
 			failed = &result
 			stop()

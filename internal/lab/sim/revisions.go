@@ -139,9 +139,17 @@ func (w *world) checkDocketsAfterReplay(allRestored bool) {
 	}
 	for _, r := range w.revisers {
 		tenant := r.job.Tenant
-		if err := w.load.AfterReplay(r.job.Request, w.homeOf(tenant).furthest().ReadDocket(tenant, r.claim()), run, allRestored); err != nil {
+		restored := allRestored && !w.isRevisedSinceRestore(r)
+		if err := w.load.AfterReplay(r.job.Request, w.homeOf(tenant).furthest().ReadDocket(tenant, r.claim()), run, restored); err != nil {
 			w.fail("after the replay %v", err)
 		}
 		w.reached["docket held against the logs after a replay"]++
 	}
+}
+
+// isRevisedSinceRestore reports whether a new sender has come for the same docket, as one may while a log is awaited.
+func (w *world) isRevisedSinceRestore(of *reviser) bool {
+	return slices.ContainsFunc(w.revisers, func(r *reviser) bool {
+		return !r.job.dropped && r.job.Tenant == of.job.Tenant && r.job.ID == of.job.ID
+	})
 }

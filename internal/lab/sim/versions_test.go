@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/workload"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -176,4 +178,12 @@ func rollBackAmidRaise(t *testing.T, isSo func(*replicaNode) bool) {
 		s.startAllOn(s.builds[0])
 		s.await("the cell is raised", s.isRaised)
 	})
+}
+
+func TestASystemThatOnlyNewRulesCallMayLackItsLog(t *testing.T) {
+	t.Parallel()
+	replay := recovery.Replay{App: twoVersions.App, Without: []string{"allergies"}}
+	if !slices.ContainsFunc(replay.Instances(), func(in *wire.Instance) bool { return in.System == "allergies" }) {
+		t.Error("unfence would refuse --without allergies, as a system that does not exist")
+	}
 }

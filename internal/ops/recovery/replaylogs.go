@@ -41,7 +41,7 @@ func (r Replay) onlyNeighbours() (only []*wire.Instance) {
 func (r Replay) ownInstances() []*wire.Instance {
 	all, listed := slices.Clone(r.Configured.GetList()), byLabel(r.Configured.GetList())
 	for _, system := range r.App.Systems() {
-		if engine.FirstToCall(r.App.Rules, system) > 0 && r.Logs[system] == nil {
+		if engine.FirstToCall(r.App.Rules, system) > 0 && r.Logs[system] == nil && !slices.Contains(r.Without, system) {
 			continue // A new one is called only once it is configured.
 		}
 		if !slices.ContainsFunc(all, func(in *wire.Instance) bool { return in.System == system }) {
