@@ -40,7 +40,7 @@ The first phase last ran at d31690ad, which lacks the split, patients and `--wit
 
 - An undated hold on an id that JSON has cancelled may get AA `no_order`. That too is by reading.
 - A movement is refused if a mapping lacks `{kind}`, though the contract rejects none. One that was admitted before the shim connected needs a person.
-- One of 19 runs of the outsider's `heal-*` scenarios left 159 orders unfinished on starved cores. It needs a quiet run. Those scenarios are not in CI.
+- One of 19 runs of the outsider's `heal-*` scenarios left 159 orders unfinished on starved cores. Its seed has held twice since, but has had no quiet run. Those scenarios are not in CI.
 - A shim on a starved machine never yields to its standby. The outsider draws no full disks, and the simulator no `balance`.
 - `docs/performance.md` and the README still have older builds' figures. The compiler's profile is from before the split.
 

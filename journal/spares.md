@@ -59,4 +59,4 @@ So the holder had been silent for long enough. Raft can't take back an entry tha
 ## What is left
 
 A cell that loses two more machines while a spare is catching up stops, even if the old holder has returned with a whole disk. That disk is kept. To let it count until its successor does would need two links for one name.
-Only two whole replicas are left then, so no rule of counting could serve. Nothing should be lost, by the section above, but no model has three blank disks, and the storms and the guarantees still count such a spare as one of two lost disks.
+Only two whole replicas are left then, so no rule of counting could serve. Nothing is lost, by [the argument above](#a-handover-needs-three-of-the-other-four) and in one scenario. But no model has three blank disks, and the storms and the guarantees still count such a spare as one of two lost disks.

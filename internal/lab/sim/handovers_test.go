@@ -148,6 +148,24 @@ func TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost(t *testing.T) 
 	})
 }
 
+// The order and the handover are on three disks, and the spare's is blank.
+func TestNothingIsForgottenThoughTwoDisksAreLostBeforeASpareHasCaughtUp(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		old, lagging, spare := replicas[3], replicas[4], s.cell.hosts[len(s.cell.hosts)-1]
+		old.crash()
+		s.wait(s.setup.replaceAfter / 2)
+		mend := s.isolate(lagging.process)
+		s.await("its name is handed over", func() bool { return s.cell.holders != nil })
+		spare.running.kill()
+		s.awaitDispensed(s.placed(plainDrug))
+		emptyDisks(replicas[:2])
+		mend()
+		spare.running.start()
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
 // Three replicas are trusted, but one of them can't help to commit the next entry.
 func TestAHandoverEndsThoughTheTwoDisksThatLackedItAreLost(t *testing.T) {
 	play(t, sparedSetup("z4"), func(s scene) {
