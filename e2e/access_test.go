@@ -56,6 +56,7 @@ var rules = map[string]rule{
 	"PUT " + orderRoute:                                     {thatHospital, access.Submitting, true},
 	"GET " + orderRoute:                                     {thatHospital, access.Reading, true},
 	"GET /v1/hospitals/{hospital}/orders":                   {thatHospital, access.Reading, true},
+	"GET /v1/hospitals/{hospital}/memory":                   {thatHospital, access.Reading, false},
 	"GET /v1/hospitals/{hospital}/events":                   {thatHospital, access.Reading, true},
 	"POST " + orderRoute + "/resolutions":                   {thatHospital, access.Resolving, false},
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},

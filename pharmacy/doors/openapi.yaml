@@ -837,6 +837,24 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/memory:
+    get:
+      operationId: getMemory
+      summary: Learn how far back no order has been forgotten
+      description: "Role: reading. An order that was first sent after that time, and has no record, was never admitted. An earlier one may have expired, or been lost in a restore."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+      responses:
+        "200":
+          description: The time.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Memory"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/placement:
     get:
       operationId: getPlacement
@@ -1751,6 +1769,11 @@ components:
         through: {type: integer, description: The slot to go on after. The export has caught up once it is last.}
         last: {type: integer}
         expired: {type: integer, description: "The newest slot that is past retention, and might have been exported."}
+    Memory:
+      type: object
+      required: [since]
+      properties:
+        since: {$ref: "#/components/schemas/Time"}
     Placement:
       type: object
       required: [founding, hospitals, cells]
@@ -1758,6 +1781,10 @@ components:
         founding: {type: array, items: {type: string}, description: The cells over which other hospitals are hashed.}
         hospitals: {type: object, additionalProperties: {type: string}, description: Each hospital's cell.}
         cells: {type: object, additionalProperties: {type: array, items: {type: string}}, description: The URLs of each cell's replicas.}
+        answered_by: {type: string, description: The cell of this replica. This and the rest are for a service that calls this one.}
+        deployment_id: {type: string}
+        api_words: {type: object, additionalProperties: {type: string}, description: The application's words for a tenant and a task.}
+        token_roles: {type: array, items: {type: string, enum: [submitting, reading, resolving, admin]}, description: In the library's words.}
     Status:
       type: object
       required: [name, cell, role, in_flight, in_doubt]

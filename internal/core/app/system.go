@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"time"
 )
 
 // ErrNotPerformed is once.ErrNotPerformed.
@@ -19,4 +20,6 @@ type System struct {
 	Settle func(ctx context.Context, call string) (reply []byte, err error)
 	Store  func(ctx context.Context) (name string, err error)
 	Close  func()
+	// Remembers, unless nil, reports whether it has forgotten no call of the tenant that was sent since then.
+	Remembers func(ctx context.Context, tenant string, since time.Time) (bool, error)
 }

@@ -23,7 +23,7 @@ func QuizPassedBy(id string, reply []byte) string {
 	if len(reply) == 0 {
 		return ""
 	}
-	if !IsStore(id) {
+	if _, _, ofMemory := ParseMemoryQuiz(id); ofMemory || !IsStore(id) {
 		return id
 	}
 	name := gjson.GetBytes(reply, "ref").String()

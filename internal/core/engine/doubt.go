@@ -44,10 +44,19 @@ func (e *Engine) askIfDue(call call, inBatch bool) {
 		return
 	}
 	call.noteRecipient()
-	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch), Quizzes: strings.Join(call.rare().Recipient.GetQuizzes(), " ")})
+	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch), Quizzes: strings.Join(call.quizzes(), " ")})
 	if inBatch {
 		call.ownRare().Batches++
 	}
+}
+
+// quizzes begin with the proof. The others are to catch a system that has forgotten the call, and one that can say so itself needs no more.
+func (c call) quizzes() []string {
+	quizzes := c.rare().Recipient.GetQuizzes()
+	if len(quizzes) == 0 || !c.instance().Abilities.GetMemory() {
+		return quizzes
+	}
+	return []string{quizzes[0], callid.MemoryQuiz(c.task.tenantName(), c.Binding.BoundMs)}
 }
 
 // ask casts a vote about an attempt that is out, and lets the open epoch's shim answer for it.

@@ -2276,7 +2276,9 @@ type Abilities struct {
 	// Its responses name their calls, since they may cross. So one to a follow-up may come in place of the call's own.
 	Echoes bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
 	// A field that marks a fact's request, and that its mapping leaves out. No new fact is then admitted.
-	UnsentMark    string `protobuf:"bytes,2800,opt,name=unsent_mark,json=unsentMark,proto3" json:"unsent_mark,omitempty"`
+	UnsentMark string `protobuf:"bytes,2800,opt,name=unsent_mark,json=unsentMark,proto3" json:"unsent_mark,omitempty"`
+	// It says for how far back it has forgotten nothing. See callid.MemoryQuiz.
+	Memory        bool `protobuf:"varint,680,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2358,6 +2360,13 @@ func (x *Abilities) GetUnsentMark() string {
 		return x.UnsentMark
 	}
 	return ""
+}
+
+func (x *Abilities) GetMemory() bool {
+	if x != nil {
+		return x.Memory
+	}
+	return false
 }
 
 type CloseEpoch struct {
@@ -3069,7 +3078,7 @@ const file_log_proto_rawDesc = "" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
 	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xcf\x01\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xe8\x01\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +
@@ -3080,7 +3089,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\bR\x05store\x12\x16\n" +
 	"\x06echoes\x18n \x01(\bR\x06echoes\x12 \n" +
 	"\vunsent_mark\x18\xf0\x15 \x01(\tR\n" +
-	"unsentMark\"\x96\x02\n" +
+	"unsentMark\x12\x17\n" +
+	"\x06memory\x18\xa8\x05 \x01(\bR\x06memory\"\x96\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +

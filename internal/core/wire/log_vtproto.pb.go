@@ -1441,6 +1441,9 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Echoes != that.Echoes {
 		return false
 	}
+	if this.Memory != that.Memory {
+		return false
+	}
 	if this.UnsentMark != that.UnsentMark {
 		return false
 	}
@@ -3750,6 +3753,18 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Memory {
+		i--
+		if m.Memory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Echoes {
 		i--
 		if m.Echoes {
@@ -5301,6 +5316,9 @@ func (m *Abilities) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Echoes {
+		n += 3
+	}
+	if m.Memory {
 		n += 3
 	}
 	l = len(m.UnsentMark)
@@ -10637,6 +10655,26 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Echoes = bool(v != 0)
+		case 680:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Memory = bool(v != 0)
 		case 2800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnsentMark", wireType)

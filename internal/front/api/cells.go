@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"larchfield.example/unidose/internal/front/httpdoor"
@@ -51,5 +52,9 @@ func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.
 	for _, cell := range a.node.Deployment().Cells {
 		cells[cell.Name] = cell.URLs()
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"founding": where.Founding, a.words.Tenant + "s": where.Tenants, "cells": cells})
+	return writeJSON(w, http.StatusOK, map[string]any{
+		"founding": where.Founding, a.words.Tenant + "s": where.Tenants, "cells": cells,
+		"answered_by": a.cell, "deployment_id": a.node.Deployment().ID, "api_words": map[string]string{"tenant": a.words.Tenant, "task": a.words.Task},
+		"token_roles": slices.DeleteFunc(access.AllRoles(), func(role access.Role) bool { return !grant.Has(role) }),
+	})
 }

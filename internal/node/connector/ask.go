@@ -29,7 +29,7 @@ func (c *Connector) AskUntilDone(ctx context.Context, question *batch.Vote, prov
 	var anyByte atomic.Bool
 	system := *c.System
 	system.Sockets = 1
-	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime, opener: c.opener, repeated: repeated}
+	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime, opener: c.opener, callee: c.callee, repeated: repeated}
 	connection, err := single.dialWith(ctx, func(ctx context.Context) (net.Conn, error) {
 		socket, err := dial(ctx)
 		return listening{socket, &anyByte}, err

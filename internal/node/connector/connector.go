@@ -19,6 +19,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/node/callee"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/reach"
 )
@@ -82,8 +83,9 @@ type Connector struct {
 	Witness func(vote *batch.Vote, response *http.Response, body []byte)
 	// repeated is as in AskUntilDone.
 	repeated func()
-	// opener is set just if the protocol is go.
+	// opener is set just if the protocol is go, and callee just if it is once.
 	opener app.Opener
+	callee *callee.Callee
 	// readOnly says that one of the system's calls is, and changesNothing that all are.
 	readOnly, changesNothing bool
 
@@ -105,8 +107,18 @@ func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Con
 	if system.Protocol == config.ProtocolGo {
 		c.opener = d.App.Openers[system.Name]
 	}
+	if system.Protocol == config.ProtocolOnce {
+		c.callee = callee.New(d.ID, system)
+	}
 	c.API, err = known.Of(d, system)
 	return c, err
+}
+
+// RememberIn names a folder for what is learnt of the system. It must come before the first Dial.
+func (c *Connector) RememberIn(dir string) {
+	if c.callee != nil {
+		c.callee.RememberIn(dir)
+	}
 }
 
 // Dial connects to the system in its protocol.
@@ -115,7 +127,7 @@ func (c *Connector) Dial(ctx context.Context) (Connection, error) {
 }
 
 func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, error) {
-	if c.opener != nil {
+	if c.opener != nil || c.callee != nil {
 		return c.openFunctions(ctx)
 	}
 	if c.System.OverHTTP() {

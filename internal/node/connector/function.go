@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,7 @@ const (
 
 var errAllBusy = errors.New("too many of the system's functions have yet to return")
 
-// functions is a connection through the application's own code. Each vote gets a goroutine.
+// functions is a connection through the application's own code, or that of package callee. Each vote gets a goroutine.
 type functions struct {
 	*Connector
 	system *app.System
@@ -46,12 +47,15 @@ type functions struct {
 }
 
 func (c *Connector) openSystem(ctx context.Context) (*app.System, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(dialTimeout, c.CallTime))
+	defer cancel()
+	if c.callee != nil {
+		return c.callee.Open(ctx)
+	}
 	secured, err := lastingTLS(c.System)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(dialTimeout, c.CallTime))
-	defer cancel()
 	return c.opener(ctx, c.System.Instance, c.System.Address, secured)
 }
 
@@ -132,7 +136,10 @@ func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {
 	ctx, cancel := context.WithTimeout(f.closed, functionCalls*f.CallTime)
 	defer cancel()
 	var reply []byte
-	switch call := strings.Clone(vote.Call); {
+	call := strings.Clone(vote.Call)
+	switch tenant, sinceMS, ofMemory := callid.ParseMemoryQuiz(call); {
+	case ofMemory:
+		reply, err = f.testMemory(ctx, tenant, time.UnixMilli(sinceMS))
 	case callid.IsStore(call):
 		reply, err = f.nameStore(ctx)
 	case vote.IsQuestion():
@@ -161,6 +168,17 @@ func (f *functions) nameStore(ctx context.Context) (reply []byte, err error) {
 		return nil, err
 	}
 	return json.Marshal(map[string]string{"ref": name})
+}
+
+// testMemory gives a void, which fails the quiz, unless the system remembers all since then.
+func (f *functions) testMemory(ctx context.Context, tenant string, since time.Time) (reply []byte, err error) {
+	if f.system.Remembers == nil {
+		return nil, app.ErrNotPerformed
+	}
+	if remembers, err := f.system.Remembers(ctx, tenant, since); !remembers {
+		return nil, cmp.Or(err, app.ErrNotPerformed)
+	}
+	return []byte("{}"), nil
 }
 
 func (f *functions) Receive() (*wire.Reply, error) {

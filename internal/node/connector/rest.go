@@ -59,7 +59,7 @@ func (c *Connector) Abilities() *wire.Abilities {
 	if c.API == nil && !c.System.Repeatable && !c.System.HasStore() {
 		return nil
 	}
-	abilities := &wire.Abilities{Repeatable: c.System.Repeatable, Store: c.System.HasStore()}
+	abilities := &wire.Abilities{Repeatable: c.System.Repeatable, Store: c.System.HasStore(), Memory: c.callee != nil}
 	if c.API != nil {
 		abilities.Lookups, abilities.KeyKeptMs = c.API.Lookups(), c.API.KeyKept.Milliseconds()
 		abilities.Echoes, abilities.UnsentMark = c.API.Echoes(), c.API.UnsentMark

@@ -42,6 +42,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 			return duty{}, err
 		}
 		outside.HasStandby = len(system.Shims) > 1
+		outside.RememberIn(system.Shims[slices.IndexFunc(system.Shims, func(s config.Shim) bool { return s.Name == name })].Data)
 		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{
 			ID: wire.InstanceID(system.Instance), Address: xxhash.Sum64String(system.Address + " " + system.Host() + system.Path),
 			Cells: system.Cells, Sockets: connector.CallSockets(system),

@@ -32,6 +32,7 @@ Their ids begin with "trial:", so leave those lines out of the system's action l
 	name := cmd.Flags().String("system", "", "the outside system, or SYSTEM/INSTANCE (required)")
 	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
 	call := cmd.Flags().String("call", "", "the `NAME` of the call, if the system has several")
+	tenant := cmd.Flags().String("for", "", "the `ID` of the {tenant} whose calls they are (default: the one in REQUEST, or else trial)")
 	perform := cmd.Flags().Bool("perform", false, "do make the calls")
 	patience := cmd.Flags().Duration("patience", 0, "how long to wait for each answer (default: twice timing.call)")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
@@ -45,7 +46,7 @@ Their ids begin with "trial:", so leave those lines out of the system's action l
 			return err
 		}
 		system.Sockets = min(system.Sockets, 1)
-		t := &trial.Trial{App: p.App, Request: []byte(args[1]), Patience: *patience, Out: cmd.OutOrStdout()}
+		t := &trial.Trial{App: p.App, Request: []byte(args[1]), Tenant: *tenant, Patience: *patience, Out: cmd.OutOrStdout()}
 		if t.Call, err = p.callOf(system.Name, *call); err != nil {
 			return err
 		}

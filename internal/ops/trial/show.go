@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"unicode"
 
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/node/callee"
+	"larchfield.example/unidose/internal/node/connector"
 )
 
 const maxShownBytes = 2000
@@ -74,6 +77,11 @@ func (t *Trial) showOutcome(vote *batch.Vote, o outcome) {
 	said := "the reply is " + oneLine(o.reply)
 	if o.err != nil {
 		said = o.err.Error()
+	}
+	if declined, is := errors.AsType[*connector.Declined](o.err); is {
+		if refusal, is := errors.AsType[*callee.Refusal](declined.Why); is {
+			said = "the service refused it: " + oneLine([]byte(refusal.Problem.Error()))
+		}
 	}
 	t.say("  %s %s, after %v: %s", kindOf(vote), vote.Call, o.took.Round(time.Millisecond), said)
 }

@@ -3,6 +3,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Trial struct {
 	// Call is an index in the rules, and Request a JSON object.
 	Call    int
 	Request []byte
+	// Tenant, unless empty, is the one in its calls' ids. Otherwise that is the request's.
+	Tenant string
 	// Patience is how long each answer is waited for.
 	Patience time.Duration
 	Out      io.Writer
@@ -118,7 +121,7 @@ func (t *Trial) id(number int) string {
 	if t.began.IsZero() {
 		t.began = time.Now()
 	}
-	tenant := gjson.GetBytes(t.Request, t.App.Words.Tenant).Str
+	tenant := cmp.Or(t.Tenant, gjson.GetBytes(t.Request, t.App.Words.Tenant).Str)
 	if app.CheckName("tenant", tenant) != nil {
 		tenant = "trial"
 	}

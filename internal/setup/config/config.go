@@ -155,13 +155,15 @@ type System struct {
 	Repeatable bool `toml:"repeatable"`
 	// Cells, if set, are the only ones that call it. The others have their own.
 	Cells []string `toml:"cells"`
-	// Protocol is one of Protocols, or rest or go. Over http, calls are posted to Path, and as many
+	// Protocol is one of Protocols, or rest, go or once. Over http, calls are posted to Path, and as many
 	// can be out at once as there are Sockets.
 	Protocol string `toml:"protocol"`
 	Path     string `toml:"path"`
 	Sockets  int    `toml:"sockets"`
 	// Mapping is the file that describes a REST API. See package mapping.
 	Mapping string `toml:"mapping"`
+	// TokenFile has the token of a service that is called by the protocol once.
+	TokenFile string `toml:"token_file"`
 	// TLS is set when the system is reached over TLS.
 	//
 	// TLS keeps calls private and replies unforged, and neither that gain nor its cost was measured.

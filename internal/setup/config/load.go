@@ -68,7 +68,7 @@ func (d *Deployment) resolvePaths() {
 		}
 	}
 	for i, system := range d.Systems {
-		d.Systems[i].Mapping = d.absolute(system.Mapping)
+		d.Systems[i].Mapping, d.Systems[i].TokenFile = d.absolute(system.Mapping), d.absolute(system.TokenFile)
 		for i := range system.Shims {
 			system.Shims[i].Data = d.absolute(system.Shims[i].Data)
 		}

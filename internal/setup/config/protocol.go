@@ -20,6 +20,8 @@ const (
 	ProtocolREST = "rest"
 	// ProtocolGo is the application's own code.
 	ProtocolGo = "go"
+	// ProtocolOnce is the JSON API of another service that is built on once.
+	ProtocolOnce = "once"
 )
 
 const (
@@ -47,13 +49,18 @@ func (s *System) DefaultProtocol() {
 	if s.Protocol = cmp.Or(s.Protocol, ProtocolLines); s.Protocol == ProtocolHTTP {
 		s.Path = cmp.Or(s.Path, "/")
 	}
+	if s.Protocol == ProtocolOnce {
+		s.defaultCallee()
+	}
 	if s.HasSockets() {
 		s.Sockets = cmp.Or(s.Sockets, defaultSockets)
 	}
 }
 
 // HasSockets reports whether each call has a socket, or a goroutine, to itself.
-func (s *System) HasSockets() bool { return s.OverHTTP() || s.Protocol == ProtocolGo }
+func (s *System) HasSockets() bool {
+	return s.OverHTTP() || s.Protocol == ProtocolGo || s.Protocol == ProtocolOnce
+}
 
 // OverHTTP is true for the protocols http and rest.
 func (s *System) OverHTTP() bool { return s.Protocol == ProtocolHTTP || s.Protocol == ProtocolREST }
@@ -79,7 +86,7 @@ func (s *System) HasStore() bool {
 }
 
 func (v *validator) systemAddress(protocol, setting, address string) {
-	if protocol == ProtocolREST {
+	if protocol == ProtocolREST || protocol == ProtocolOnce {
 		v.hostPort(setting, address) // One vendor's host may serve many systems and instances.
 	} else {
 		v.address(setting, address)
@@ -89,11 +96,11 @@ func (v *validator) systemAddress(protocol, setting, address string) {
 func (v *validator) protocol(s System, cells []Cell) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "
-	known := append(Protocols(), ProtocolREST)
+	known := append(Protocols(), ProtocolREST, ProtocolOnce)
 	if v.app.Openers[s.Name] != nil {
 		known = append(known, ProtocolGo)
 	}
-	isVendors := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
+	isVendors := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo || s.Protocol == ProtocolOnce
 	v.require(s.Standin == nil || !isVendors, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
 	v.require(slices.Contains(known, s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, known)
 	// Calls carry private data, and the rules would act on a forged reply.
@@ -103,6 +110,7 @@ func (v *validator) protocol(s System, cells []Cell) {
 	isReadOnly := func(call engine.CallSpec) bool { return callid.System(call.Name) == s.Name && call.Harmless }
 	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
 	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
+	v.require((s.TokenFile != "") == (s.Protocol == ProtocolOnce), `%stoken_file and protocol = "once" need each other (after --outside, add ,once,token=FILE)`, at)
 	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)
 	v.require(s.Settle || !s.HasStore(), "%sstore: it needs settle", at)
 	if s.HasStore() && s.Standin == nil {

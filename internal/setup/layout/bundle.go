@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/mapping"
-	"larchfield.example/unidose/internal/sys/durable"
 )
 
 // BundleDir returns the folder that holds all that one host needs of the
@@ -41,7 +39,7 @@ func WriteBundles(d *config.Deployment) (int, error) {
 			files[node.Host] = append(files[node.Host], key)
 		}
 		if node.Role == config.RoleShim {
-			files[node.Host] = append(files[node.Host], mappingsOf(d, node.Name)...)
+			files[node.Host] = append(files[node.Host], systemFilesOf(d, node.Name)...)
 		}
 		if node.Cell != "" {
 			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
@@ -54,12 +52,13 @@ func WriteBundles(d *config.Deployment) (int, error) {
 			}
 		}
 	}
-	return len(files), dropOthersKeys(d.Dir, files)
+	return len(files), errors.Join(dropOthers(d.Dir, keysDir, files), dropOthers(d.Dir, calleesDir, files))
 }
 
-// mappingsOf returns those that a shim needs and the deployment's folder has. Their secrets are never copied.
-func mappingsOf(d *config.Deployment, shim string) (files []string) {
+// systemFilesOf returns those that a shim needs and the deployment's folder has. A mapping's secrets are never copied.
+func systemFilesOf(d *config.Deployment, shim string) (files []string) {
 	for _, system := range d.Fronted(shim) {
+		files = append(files, system.CalleeFiles()...)
 		if system.Mapping == "" {
 			continue
 		}
@@ -75,9 +74,10 @@ func mappingsOf(d *config.Deployment, shim string) (files []string) {
 	})
 }
 
-// dropOthersKeys takes a node's key out of the bundle of a host that no longer runs it.
-func dropOthersKeys(dir string, filesByHost map[string][]string) error {
-	keysOf := func(dir string) string { return filepath.Dir(keys.NodeFile(dir, "any")) }
+func keysDir(dir string) string { return filepath.Dir(keys.NodeFile(dir, "any")) }
+
+// dropOthers takes a node's secrets, of those in one folder, out of the bundle of a host that no longer runs it.
+func dropOthers(dir string, keysOf func(dir string) string, filesByHost map[string][]string) error {
 	bundles, _ := os.ReadDir(BundleDir(dir, "")) // A deployment on one machine has none.
 	for _, bundle := range bundles {
 		host := bundle.Name()
@@ -100,12 +100,5 @@ func copyInto(to, from, path string) error {
 	if err != nil {
 		return err
 	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(filepath.Join(to, within)), 0o700); err != nil {
-		return err
-	}
-	return durable.Replace(filepath.Join(to, within), bytes.NewReader(text))
+	return copyFile(filepath.Join(to, within), path)
 }

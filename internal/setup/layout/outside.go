@@ -23,6 +23,8 @@ type Outside struct {
 	Protocol string
 	// Mapping is an absolute path, if the protocol is rest.
 	Mapping string
+	// Token is one too, if the protocol is once. So is CA, which turns on TLS.
+	Token, CA string
 	// A system that is not on loopback needs one of these.
 	TLS, Insecure bool
 	Real          bool
@@ -37,7 +39,7 @@ const standinWord = "standin"
 //
 // The words ordered, settle, store, repeatable, real, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,store][,repeatable][,real][,http|mllp|rest=FILE|go][,tls|insecure]"
+const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,store][,repeatable][,real][,http|mllp|rest=FILE|go|once,token=FILE,ca=FILE][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -48,6 +50,7 @@ func ParseOutside(text string) (Outside, error) {
 	}
 	fields := strings.Split(rest, ",")
 	outside := Outside{System: system, Instance: instance, Address: fields[0], Standin: fields[0] == standinWord}
+	files := map[string]*string{config.ProtocolREST: &outside.Mapping, "token": &outside.Token, "ca": &outside.CA}
 	for _, word := range fields[1:] {
 		if tenants, isFor := strings.CutPrefix(word, "for="); isFor {
 			outside.Tenants = append(outside.Tenants, strings.Split(tenants, "+")...)
@@ -56,12 +59,14 @@ func ParseOutside(text string) (Outside, error) {
 		if outside.Standin {
 			return Outside{}, fmt.Errorf("%q: a stand-in takes no word but for=ID+ID", text)
 		}
-		if file, isREST := strings.CutPrefix(word, config.ProtocolREST+"="); isREST && file != "" {
+		if key, file, _ := strings.Cut(word, "="); file != "" && files[key] != nil {
 			var err error
-			if outside.Mapping, err = filepath.Abs(file); err != nil {
+			if *files[key], err = filepath.Abs(file); err != nil {
 				return Outside{}, err
 			}
-			word = config.ProtocolREST
+			if word = key; key != config.ProtocolREST {
+				continue
+			}
 		}
 		switch word {
 		case "repeatable":
@@ -78,13 +83,13 @@ func ParseOutside(text string) (Outside, error) {
 			outside.TLS = true
 		case "insecure":
 			outside.Insecure = true
-		case config.ProtocolHTTP, config.ProtocolMLLP, config.ProtocolREST, config.ProtocolGo:
+		case config.ProtocolHTTP, config.ProtocolMLLP, config.ProtocolREST, config.ProtocolGo, config.ProtocolOnce:
 			if outside.Protocol != "" {
 				return Outside{}, fmt.Errorf("%q names two protocols", text)
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, store, repeatable, real, http, mllp, rest=FILE, go, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, store, repeatable, real, http, mllp, rest=FILE, go, once, token=FILE, ca=FILE, tls or insecure", text, word)
 		}
 	}
 	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {
@@ -97,13 +102,13 @@ func (o Outside) plan() config.System {
 	system := config.System{
 		Name: o.System, Instance: o.Instance, Tenants: o.Tenants,
 		Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
-		Repeatable: o.Repeatable, Mapping: o.Mapping, Real: o.Real,
+		Repeatable: o.Repeatable, Mapping: o.Mapping, TokenFile: o.Token, Real: o.Real,
 	}
 	if o.Store {
 		system.Store = new(true)
 	}
-	if o.TLS {
-		system.TLS = &config.TLS{}
+	if o.TLS || o.CA != "" {
+		system.TLS = &config.TLS{CA: o.CA}
 	}
 	system.DefaultProtocol()
 	return system
