@@ -251,7 +251,7 @@ func (c *chain) wantLeftToAPerson(buyer string) {
 
 func TestACallWhoseRecordHasExpiredAtTheCalleeIsNotVoid(t *testing.T) {
 	c := startChain(t, func(d *config.Deployment) {
-		d.Tasks.Window.Duration, d.Tasks.Ahead.Duration, d.Tasks.Deadline.Duration, d.Tasks.Retention.Duration = 10*time.Second, time.Second, 10*time.Second, 20*time.Second
+		d.Tasks.Window.Duration, d.Tasks.Ahead.Duration, d.Tasks.Deadline.Duration, d.Tasks.Retention.Duration = 10*time.Second, time.Second, 10*time.Second, 21*time.Second
 	})
 	c.loseReply("ann", 100)
 	eventually(t, func() error {

@@ -16,6 +16,9 @@ import (
 
 var routePattern = regexp.MustCompile(`^([A-Z]+ )?/[a-z][\w./{}$-]*$`)
 
+// clientPattern matches the packages that name routes only to call them.
+var clientPattern = regexp.MustCompile(`/client|/onceclient$|/node/callee$`)
+
 // notRoutes look like routes, but are prefixes or parts of one.
 var notRoutes = []string{
 	"/console", "/console/", "/fhir/", "/healthz", "/metrics", "/readyz", "/v1/refusals", "/v1/hospitals/{hospital}/orders", "/v1/hospitals/{hospital}/orders/{order_id}",
@@ -32,7 +35,7 @@ func routesInSource(t *testing.T) []string {
 	must(t, err)
 	var serving []string
 	for p := range packages.Postorder(graph) {
-		if strings.HasPrefix(p.PkgPath, "larchfield.example/unidose/") && !strings.Contains(p.PkgPath, "/client") && p.Imports["net/http"] != nil {
+		if strings.HasPrefix(p.PkgPath, "larchfield.example/unidose/") && !clientPattern.MatchString(p.PkgPath) && p.Imports["net/http"] != nil {
 			serving = append(serving, p.PkgPath)
 		}
 	}

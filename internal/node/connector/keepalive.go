@@ -36,7 +36,7 @@ func (c *Connector) keepsCanaries() bool { return CallSockets(c.System) < c.Syst
 // CallSockets is how many sockets a set has, beside its canaries. It is zero for a protocol
 // whose calls share one.
 func CallSockets(system *config.System) int {
-	if system.OverHTTP() && system.Sockets >= 2*maxCanaries {
+	if system.Protocol != config.ProtocolGo && system.Protocol != config.ProtocolOnce && system.Sockets >= 2*maxCanaries {
 		return system.Sockets - maxCanaries
 	}
 	return system.Sockets
