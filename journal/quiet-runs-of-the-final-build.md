@@ -8,7 +8,7 @@ The builds ran in turn, driven by the new `unidose-lab`, with the action logs in
 
 `soak --cells 2 --rate 50000 --duration 8m --skew 1 --hospitals 6100` ran once, with the seed 873987703 and 0.03 cores stolen.
 It served 49,959 a second, at 228 µs in the nodes. The p50 was 28, the p99 61 and the longest wait 377. The audit of 24 million orders was clean, and took 5 minutes.
-No size grew: see [each minute's](../docs/performance.md#the-soak).
+No size grew: see [each minute's](performance-of-ecc3a521.md#the-soak).
 
 ## Restate, and one cell's capacity
 

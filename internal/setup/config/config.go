@@ -183,7 +183,7 @@ type System struct {
 	//
 	// A standby takes over from a shim that has failed, after about 140 ms if the system can settle
 	// (journal/patience.md). With one, a frozen shim gave a p99 of 172 ms in the worst second
-	// (freeze-shim in docs/performance.md). That page has no figure for a run without one. On one
+	// (journal/performance-of-ecc3a521.md). That page has no figure for a run without one. On one
 	// machine there is none by default, since it would be lost with the first. The command init gives one
 	// wherever hosts in two zones run shims: see journal/distant-zones.md.
 	Shims []Shim `toml:"shim"`
