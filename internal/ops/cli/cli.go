@@ -79,6 +79,7 @@ func (p *Program) Root() *cobra.Command {
 	group(GroupSecure, "Manage tokens and keys:",
 		p.newTokenCommand(), p.newKeysCommand(), p.newRevokeCommand(), p.newAuthorityCommand())
 	group(GroupTest, "Test and measure it:", p.newStandinCommand())
+	root.AddCommand(p.newPodCommand())
 	root.AddCommand(p.Own...)
 	p.offerCompletion(root)
 	p.reword(root)

@@ -26,9 +26,11 @@ bundles, if DIR was put back from a copy, or if a system is real and they first 
 over an hour later. Then start all five, and run this on that DIR.
 It founds each cell whose right is still there. You attest that it has never served:
 a cell that has lost its disks needs "unfence" instead.`,
-		Example: "  {name} found run",
-		Args:    cobra.ExactArgs(1),
+		Example: `  {name} found run
+  {name} found run --kubernetes | kubectl create -f -`,
+		Args: cobra.ExactArgs(1),
 	}
+	asJobs := cmd.Flags().Bool("kubernetes", false, "reach no cell, but spend the right on a Job for each, and print those; keep no copy")
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		cells, err := unfoundedCells(deployment)
 		if err != nil {
@@ -36,6 +38,9 @@ a cell that has lost its disks needs "unfence" instead.`,
 		}
 		if len(cells) == 0 {
 			return fmt.Errorf(p.App.Say("%s has no right to found a cell: that is used once, and no bundle holds it. A fenced cell needs `{name} unfence`"), deployment.Dir)
+		}
+		if *asJobs {
+			return handOverCharters(cmd.OutOrStdout(), deployment, cells)
 		}
 		errs := inEachCell(cells, func(_ int, cell *config.Cell) error { return operator.Found(ctx, deployment, replicas, cell) })
 		for i, cell := range cells {

@@ -16,6 +16,7 @@ func (p *Program) newInitCommand() *cobra.Command {
 		outside []string
 		hosts   string
 		rate    int
+		addPods func(*layout.Options) error
 		addOwn  = func(*layout.Options) error { return nil }
 	)
 	cmd := &cobra.Command{
@@ -35,7 +36,7 @@ A system may have many instances, each with its own --outside. One serves the
 
 With --hosts it lays the nodes out over those machines, and writes for each a
 bundle that holds only its own keys: see docs/operating/deploying.md. Once the nodes
-run, give "{name} found".`,
+run, give "{name} found". For --kubernetes, see docs/operating/kubernetes.md.`,
 		Example: `  {name} init run
   {name} init run --hosts hosts.toml --data /var/lib/{name}
   {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,tls
@@ -66,6 +67,9 @@ run, give "{name} found".`,
 			if !cmd.Flags().Changed("standby") {
 				options.Standby = layout.HaveRoomForStandbys(options.Regions)
 			}
+			if err := addPods(&options); err != nil {
+				return err
+			}
 			d, err := layout.Init(p.App, args[0], options)
 			if err != nil {
 				return err
@@ -90,6 +94,9 @@ run, give "{name} found".`,
 				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST\nThen here, once: %[2]s found %s",
 					layout.BundleDir(args[0], "HOST"), p.App.Name, args[0])
 			}
+			if options.Pods != nil {
+				next = p.nextOnKubernetes(cmd, d, options.Pods, args[0])
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: %s\n", d.File(), len(d.Nodes("")), next)
 			return err
 		},
@@ -113,9 +120,10 @@ run, give "{name} found".`,
 	// run on other machines.
 	flags.BoolVar(&options.TLS, "standin-tls", false, "reach the stand-ins over TLS")
 	// config.System.Shims says what a standby gains, and why one machine has none, from journal/distant-zones.md.
-	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby (default: if hosts in two zones run shims)")
+	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby (default: on Kubernetes, or if hosts in two zones run shims)")
 	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
 	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "cells", "rate")
+	addPods = p.offerKubernetes(cmd)
 	return cmd
 }

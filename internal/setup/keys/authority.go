@@ -102,6 +102,15 @@ func (a *Authority) writeKeys() error {
 // Issue gives the named node a new key, and a certificate for its name and for
 // the host names or IP addresses at which clients reach it.
 func (a *Authority) Issue(name string, hosts ...string) error {
+	text, err := a.Mint(name, hosts...)
+	if err != nil {
+		return err
+	}
+	return write(NodeFile(a.dir, name), text)
+}
+
+// Mint returns what Issue would write.
+func (a *Authority) Mint(name string, hosts ...string) ([]byte, error) {
 	// The clock keeps generations rising if this folder is restored from a backup, and
 	// the last one does if the clock is set back.
 	last, _ := a.currentGeneration(name) // A new node has none.
@@ -122,13 +131,10 @@ func (a *Authority) Issue(name string, hosts ...string) error {
 	}
 	issued, err := generate(template, nodeLifetime, &a.signers[0])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	key, err := encodeKey(issued)
-	if err != nil {
-		return err
-	}
-	return write(NodeFile(a.dir, name), append(encodeCertificate(issued.Leaf), key...))
+	return append(encodeCertificate(issued.Leaf), key...), err
 }
 
 // currentGeneration returns that of the key that the node was last issued.

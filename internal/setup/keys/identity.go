@@ -28,6 +28,10 @@ func CAKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") 
 // NodeFile returns the path of the named node's certificate and key.
 func NodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
 
+// RenewedFile returns the path of a second NodeFile, which need not exist. The node uses the later of those that are good.
+// So two parties can each renew its key, and neither takes back what the other has done.
+func RenewedFile(dir, name string) string { return NodeFile(dir, name+".renewed") }
+
 // RevokedFile returns the path of the deployment's revocations. It need not exist.
 func RevokedFile(dir string) string { return filepath.Join(dir, "keys", "revoked.json") }
 

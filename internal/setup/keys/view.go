@@ -30,7 +30,15 @@ func readView(dir, name string, known revoked) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := NodeFile(dir, name)
+	view, err := viewWith(trust, NodeFile(dir, name), name)
+	renewed, _ := viewWith(trust, RenewedFile(dir, name), name) // Most nodes have none.
+	if renewed != nil && (view == nil || generationOf(renewed.leaf()) > generationOf(view.leaf())) {
+		return renewed, nil
+	}
+	return view, err
+}
+
+func viewWith(trust trust, file, name string) (*View, error) {
 	certificate, err := tls.LoadX509KeyPair(file, file)
 	if err != nil {
 		return nil, fmt.Errorf("loading the key of %s, which the command `keys` makes: %w", name, err)

@@ -54,6 +54,9 @@ func WriteBundles(d *config.Deployment) (int, error) {
 			}
 		}
 	}
+	if err := writeManifests(d, files); err != nil {
+		return 0, err
+	}
 	return len(files), dropOthersKeys(d.Dir, files)
 }
 

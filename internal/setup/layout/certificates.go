@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/kubernetes"
 )
 
 // KeyHolders returns the names of the nodes that have a key: every replica, spare and shim,
@@ -46,11 +47,11 @@ func IssueKeys(d *config.Deployment, names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		var reachedAt []string
-		if _, machine, err := d.Machine(name); err == nil {
-			reachedAt = hosts(machine)
+		hosts, err := reachedAt(d, name)
+		if err != nil {
+			return err
 		}
-		if err := authority.Issue(name, reachedAt...); err != nil {
+		if err := authority.Issue(name, hosts...); err != nil {
 			return err
 		}
 	}
@@ -72,6 +73,19 @@ func SwitchAuthority(d *config.Deployment, authority *keys.Authority) error {
 		return err
 	}
 	return IssueKeys(d)
+}
+
+// reachedAt returns the hosts at which clients reach a node.
+func reachedAt(d *config.Deployment, name string) ([]string, error) {
+	_, machine, isOther := d.Machine(name)
+	if isOther != nil {
+		return nil, nil
+	}
+	cluster, err := kubernetes.Open(d)
+	if cluster == nil {
+		return hosts(machine), err
+	}
+	return append(hosts(machine), cluster.ClientHosts()...), nil
 }
 
 func hosts(replica config.Replica) []string {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/kubernetes"
 )
 
 // Growth describes a cell to add. The zero value suits a deployment on one machine.
@@ -69,7 +70,11 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	}
 	host, portText, _ := net.SplitHostPort(last.Replicas[0].API) // validated with the deployment
 	port, _ := strconv.Atoi(portText)
-	if len(g.Hosts) == 0 && !config.IsLoopback(host) {
+	cluster, err := kubernetes.Open(d)
+	if err != nil || cluster != nil && len(g.Hosts) > 0 {
+		return config.Cell{}, cmp.Or(err, errors.New("this deployment is on Kubernetes, so a new cell needs no hosts"))
+	}
+	if cluster == nil && len(g.Hosts) == 0 && !config.IsLoopback(host) {
 		return config.Cell{}, errors.New("this deployment is on other machines: name the new cell's hosts")
 	}
 	name, err := newCellName(d)
@@ -86,6 +91,9 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 		if left, _ := os.ReadDir(replica.Data); len(left) > 0 {
 			return cell, fmt.Errorf("%s already holds data", replica.Data)
 		}
+	}
+	if cluster != nil {
+		seatAsPods(cluster, cell, last)
 	}
 	if len(g.Hosts) == 0 {
 		return cell, nil

@@ -2,11 +2,13 @@ package layout
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/kubernetes"
 )
 
 // Readdress gives machines new addresses, and returns the names of their nodes that have keys. A machine is
@@ -14,10 +16,33 @@ import (
 //
 // Those nodes get new keys, whose generation tells the new machine from the old one if both are running.
 func Readdress(d *config.Deployment, addresses map[string]string) (rekeyed []string, err error) {
+	if cluster, err := kubernetes.Open(d); cluster != nil || err != nil {
+		return nil, cmp.Or(err, errors.New("on Kubernetes a node keeps the address of its Service, wherever its pod runs"))
+	}
 	hostOf, err := newHosts(d, addresses)
 	if err != nil {
 		return nil, err
 	}
+	reseat(d, hostOf)
+	if err := d.Validate(); err != nil {
+		return nil, err
+	}
+	rekeyed = slices.DeleteFunc(KeyHolders(d), func(node string) bool { return hostOf[node].Address == "" })
+	if len(rekeyed) > 0 {
+		if err := IssueKeys(d, rekeyed...); err != nil {
+			return nil, err
+		}
+	}
+	// The file comes after the keys, so that clients are never sent where no certificate is good.
+	if err := d.Save(); err != nil {
+		return nil, err
+	}
+	_, err = WriteBundles(d)
+	return rekeyed, err
+}
+
+// reseat puts nodes on hosts, which are by the node's name.
+func reseat(d *config.Deployment, hostOf map[string]Host) {
 	for _, cell := range d.Cells {
 		for machine := range cell.EachMachine {
 			if host, moves := hostOf[machine.Name]; moves {
@@ -38,21 +63,6 @@ func Readdress(d *config.Deployment, addresses map[string]string) (rekeyed []str
 			host.seatStandin(&d.Systems[i])
 		}
 	}
-	if err := d.Validate(); err != nil {
-		return nil, err
-	}
-	rekeyed = slices.DeleteFunc(KeyHolders(d), func(node string) bool { return hostOf[node].Address == "" })
-	if len(rekeyed) > 0 {
-		if err := IssueKeys(d, rekeyed...); err != nil {
-			return nil, err
-		}
-	}
-	// The file comes after the keys, so that clients are never sent where no certificate is good.
-	if err := d.Save(); err != nil {
-		return nil, err
-	}
-	_, err = WriteBundles(d)
-	return rekeyed, err
 }
 
 // newHosts returns the host of each node that moves, by the node's name.

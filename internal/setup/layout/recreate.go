@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/kubernetes"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -23,7 +24,7 @@ type Files map[string][]byte
 
 // ReadFiles returns all that Recreate needs. Only withKeys does that include a secret: the authority's key and the first token.
 func ReadFiles(d *config.Deployment, withKeys bool) (Files, error) {
-	paths := []string{d.File(), PlacementFile(d.Dir), versionFile(d.Dir), namesFile(d), access.DigestsFile(d.Dir), keys.CAFile(d.Dir), keys.RevokedFile(d.Dir)}
+	paths := []string{d.File(), PlacementFile(d.Dir), versionFile(d.Dir), namesFile(d), access.DigestsFile(d.Dir), keys.CAFile(d.Dir), keys.RevokedFile(d.Dir), kubernetes.SettingsFile(d.Dir)}
 	for _, system := range d.Systems {
 		if paths = append(paths, system.Mapping); system.TLS != nil {
 			paths = append(paths, system.TLS.CA)
