@@ -272,7 +272,7 @@ func TestOnAControlPlane(t *testing.T) {
 	// No stand-in may be lost with the zone.
 	k.mustKubectl("", "taint", "node", "east-1", "east-2", "avoid:PreferNoSchedule")
 	manifests := kubernetes.Dir(c.deployment.Dir) + "/"
-	k.mustKubectl("", "apply", "--server-side", "-f", manifests)
+	k.mustKubectl("", "apply", "-f", manifests)
 	jobs, err := c.command("found", "--kubernetes")
 	must(t, err)
 	k.mustKubectl(jobs, "create", "-f", "-")
@@ -289,8 +289,8 @@ func TestOnAControlPlane(t *testing.T) {
 		r.awaitLogged(podOf(node), "using a new certificate")
 	}
 	renewed := c.generationServed("a3")
-	k.mustKubectl("", "apply", "--server-side", "-f", manifests)
 	k.mustKubectl("", "apply", "-f", manifests)
+	k.mustKubectl("", "apply", "--server-side", "-f", manifests)
 
 	k.await("deployment/unidose-a3-anchor", "{.status.readyReplicas}", "1")
 	k.loseZone("east")
