@@ -49,7 +49,7 @@ func (p *Program) nextOnKubernetes(cmd *cobra.Command, d *config.Deployment, pod
 			cmd.PrintErrf("warning: system %s is on loopback, which in a pod is that pod itself\n", system.Label())
 		}
 	}
-	return fmt.Sprintf("kubectl apply --server-side -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
+	return fmt.Sprintf("kubectl apply -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
 }
 
 // handOverCharters spends the right to found the cells, and then prints the Jobs that take its place.

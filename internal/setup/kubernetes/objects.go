@@ -93,15 +93,22 @@ func (c *Cluster) statefulSet(name string, p *pod, gib int) object {
 		"podManagementPolicy": "Parallel", "updateStrategy": object{"type": "OnDelete"},
 	}
 	if gib > 0 {
-		claim := object{"accessModes": []string{"ReadWriteOnce"}, "resources": object{"requests": object{"storage": fmt.Sprint(gib, "Gi")}}}
-		if c.StorageClass != "" {
-			claim["storageClassName"] = c.StorageClass
-		}
-		spec["volumeClaimTemplates"] = []object{{"metadata": object{"name": "data"}, "spec": claim}}
+		// With a default left out, `kubectl apply --server-side` would take this for a change.
+		spec["volumeClaimTemplates"] = []object{{
+			"apiVersion": "v1", "kind": "PersistentVolumeClaim", "metadata": object{"name": "data"}, "spec": c.claim(gib), "status": object{"phase": "Pending"},
+		}}
 		p.mount("data", c.DataDir(), nil)
 	}
 	spec["template"] = p.template()
 	return c.object("apps/v1", "StatefulSet", name, object{"spec": spec})
+}
+
+func (c *Cluster) claim(gib int) object {
+	claim := object{"accessModes": []string{"ReadWriteOnce"}, "volumeMode": "Filesystem", "resources": object{"requests": object{"storage": fmt.Sprint(gib, "Gi")}}}
+	if c.StorageClass != "" {
+		claim["storageClassName"] = c.StorageClass
+	}
+	return claim
 }
 
 // jobSpec tries its pod again if that fails, and never once it has succeeded.
