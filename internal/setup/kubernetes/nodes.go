@@ -114,6 +114,8 @@ func (c *Cluster) makeReplica(p *pod, node config.Node) {
 func (c *Cluster) anchor(node config.Node) object {
 	p := c.newPod(c.labels("anchor-of", node.Name, "seat", node.Name), "1m", "32Mi", "pod", "anchor")
 	p.spec["affinity"] = object{"podAffinity": c.beside("node", node.Name)}
+	// In a drain it must go first. A pod that it has once kept from a host is tried again only after minutes.
+	p.spec["terminationGracePeriodSeconds"] = 0
 	return c.object("apps/v1", "Deployment", c.nameOf(node.Name)+"-anchor", object{"spec": object{
 		"replicas": 1, "selector": object{"matchLabels": p.labels}, "template": p.template(),
 	}})
