@@ -119,3 +119,27 @@ func TestKeysAreForTheirOwnerOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeUsesTheLaterOfItsTwoKeysThatIsGood(t *testing.T) {
+	dir, identities := deploy(t)
+	authority, last := must(LoadAuthority(dir)), identities["a1"].View().Holding().Generation
+	wantLater := func(after string, later bool) {
+		t.Helper()
+		now := must(Load(dir, "a1")).View().Holding().Generation
+		if now < last || now > last != later {
+			t.Errorf("after %s its generation went from %d to %d", after, last, now)
+		}
+		last = now
+	}
+	check(t, write(RenewedFile(dir, "a1"), must(authority.Mint("a2"))))
+	wantLater("another node's renewal", false)
+	check(t, write(RenewedFile(dir, "a1"), must(authority.Mint("a1"))))
+	wantLater("its own renewal", true)
+	for must(authority.currentGeneration("a1")) <= last {
+		check(t, authority.Issue("a1"))
+	}
+	wantLater("a key from the operator", true)
+	check(t, write(RenewedFile(dir, "a1"), must(authority.Mint("a1"))))
+	check(t, write(NodeFile(dir, "a1"), nil))
+	wantLater("the loss of that key", true)
+}
