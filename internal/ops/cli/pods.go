@@ -82,11 +82,16 @@ func openCluster(d *config.Deployment) (*kubernetes.Cluster, error) {
 // newPodCommand has what only the manifests run.
 func (p *Program) newPodCommand() *cobra.Command {
 	anchor := &cobra.Command{
-		Use: "anchor", Short: "Do nothing until stopped, to keep a replica's pod on this host", Args: cobra.NoArgs,
+		Use: "anchor", Short: "Do nothing until stopped, to keep a replica's pod on this host", Example: "  {name} pod anchor", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) { <-cmd.Context().Done() },
 	}
-	renew := &cobra.Command{Use: "renew DIR", Short: "Put a new key and certificate in each node's Secret", Args: cobra.ExactArgs(1), RunE: p.renewInPod}
-	found := &cobra.Command{Use: "found DIR CELL", Short: "Found a cell whose right was spent by found --kubernetes", Args: cobra.ExactArgs(2)}
+	renew := &cobra.Command{
+		Use: "renew DIR", Short: "Put a new key and certificate in each node's Secret", Example: "  {name} pod renew /etc/{name}", Args: cobra.ExactArgs(1),
+		RunE: p.renewInPod,
+	}
+	found := &cobra.Command{
+		Use: "found DIR CELL", Short: "Found a cell whose right was spent by found --kubernetes", Example: "  {name} pod found /etc/{name} a", Args: cobra.ExactArgs(2),
+	}
 	p.operate(found, func(ctx context.Context, d *config.Deployment, replicas *onceclient.Client) error {
 		cell, err := d.Cell(found.Flags().Arg(1))
 		if err != nil {
@@ -98,7 +103,7 @@ func (p *Program) newPodCommand() *cobra.Command {
 		_, err = fmt.Fprintf(found.OutOrStdout(), "cell %s is founded\n", cell.Name)
 		return err
 	})
-	cmd := &cobra.Command{Use: "pod", Short: "Do the work of a pod that init --kubernetes describes", Hidden: true}
+	cmd := &cobra.Command{Use: "pod", Short: "Do the work of a pod that init --kubernetes describes", Example: "  {name} pod anchor", Hidden: true}
 	cmd.AddCommand(anchor, renew, found)
 	return cmd
 }
