@@ -52,7 +52,7 @@ func (c *Cluster) filesReadBy(node config.Node) (files []string) {
 		if system.TLS != nil {
 			files = append(files, system.TLS.CA, system.TLS.Identity)
 		}
-		files = append(files, system.Mapping)
+		files = append(files, system.Mapping, system.TokenFile)
 		if m, err := mapping.Load(d.App, system); err == nil { // A shim says what is wrong with its mapping.
 			files = slices.AppendSeq(files, maps.Values(m.SecretHeaders))
 			if m.OAuth2 != nil {

@@ -52,7 +52,7 @@ func podOf(cluster *kubernetes.Cluster, node string) Host {
 	return Host{Name: node, Address: cluster.Address(node)}
 }
 
-// save comes before all else that Init writes, since the certificates depend on it.
+// save comes before the certificates, which depend on it.
 func (p *Pods) save(d *config.Deployment) error {
 	if p == nil {
 		return nil
