@@ -52,6 +52,9 @@ func WriteBundles(d *config.Deployment) (int, error) {
 			}
 		}
 	}
+	if err := writeManifests(d, files); err != nil {
+		return 0, err
+	}
 	return len(files), errors.Join(dropOthers(d.Dir, keysDir, files), dropOthers(d.Dir, calleesDir, files))
 }
 
