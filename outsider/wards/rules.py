@@ -55,6 +55,7 @@ class Record:
             for line in read_lines(folder / f"{system}.jsonl"):
                 if "reply" in line:
                     self.acts[system, line["request"]["order_id"]].append(line)
+        self.voids = [line["call"] for line in read_lines(folder / "cabinet.jsonl") if line.get("void")]
 
     def of(self, op: str, stay: str | None = None) -> list[Sent]:
         return [sent for sent in (self.stays[stay] if stay else self.sent) if sent["op"] == op]
@@ -63,7 +64,7 @@ class Record:
         """Leaves out the stays that met a restore's lost time, which the documents say is forgotten."""
         def met(stay: list[Sent]) -> bool:
             end_us = max(attempt["end_us"] for sent in stay for attempt in sent.attempts)
-            return bool(self.lost) and end_us > self.lost["start_us"] and stay[0]["at"] * 10**6 < self.lost["end_us"]
+            return self.lost is not None and end_us > self.lost["start_us"] and stay[0]["at"] * 10**6 < self.lost["end_us"]
         return [sent for sent in self.of(op) if not met(self.stays[sent["stay"]])]
 
     def shown(self, sent: Sent) -> dict[str, Any]:
@@ -147,10 +148,11 @@ def refusals_have_cause(r: Record) -> Cases:
                 "too_soon": shown and any(abs(r.admitted_s(other) - r.admitted_s(dose)) < GAP_S for other in left),
                 "course_complete": any(len(left) == terms["max_doses"] for terms in r.of("terms", dose["stay"])),
                 "not_prescribed": ops & {"status", "discharge"}, "cancelled": ops & {"status", "discharge", "movement"},
+                "cabinet_unavailable": any(f":{dose['id']}:" in call for call in r.voids),
                 "interaction": left and "link" in ops,
                 "dose_limit": "link" in ops and dose["drug"] == SCARCE and dose["quantity"] + sum(other["quantity"] for other in left) > SCARCE_LIMIT,
             }
-            yield bool(cause.get(shown.get("reason"))), f"{dose['id']} is {shown.get('state')} as {shown.get('reason')}: {str(dose.attempts[-1]['body'])[:200]}"
+            yield bool(cause.get(shown.get("reason", ""))), f"{dose['id']} is {shown.get('state')} as {shown.get('reason')}: {str(dose.attempts[-1]['body'])[:200]}"
 
 
 def movements_call_once(r: Record) -> Cases:
