@@ -154,9 +154,7 @@ func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 		case http.StatusTooManyRequests:
 			w.reached["request refused as overload"]++
 		case http.StatusServiceUnavailable:
-			if w.healed && !slices.Contains(j.putOffBy, r) {
-				j.putOffBy = append(j.putOffBy, r)
-			}
+			w.notePutOff(j, r)
 		}
 		done()
 	})
@@ -269,5 +267,11 @@ func (w *world) following(j *job, read func(*job, *replicaNode)) func(status int
 		if status == http.StatusTemporaryRedirect {
 			read(j, oneOf(w.random, j.cell.replicas...))
 		}
+	}
+}
+
+func (w *world) notePutOff(j *job, by *replicaNode) {
+	if w.healed && !slices.Contains(j.putOffBy, by) {
+		j.putOffBy = append(j.putOffBy, by)
 	}
 }

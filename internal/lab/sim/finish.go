@@ -102,7 +102,7 @@ func (w *world) unfinishedWithout(broken []*replicaNode) string {
 		}
 	}
 	for _, r := range w.revisers {
-		if !r.job.final {
+		if !r.job.final && !w.dateRefusalNeeds(broken, r.job, r.command.DatedNs) {
 			return "a revision of " + r.job.ID + " is not settled"
 		}
 	}
@@ -119,7 +119,7 @@ func (w *world) unfinishedWithout(broken []*replicaNode) string {
 // the broken replicas are back. A final refusal takes three clocks that say so, and one of
 // the only three is so fast that it does not. The refusal is demanded once all are healed.
 func (w *world) refusalNeeds(broken []*replicaNode, j *job) bool {
-	if len(broken) == 0 || j.record != nil {
+	if j.record != nil {
 		return false
 	}
 	plan := j.program.Plan()
@@ -127,10 +127,15 @@ func (w *world) refusalNeeds(broken []*replicaNode, j *job) bool {
 	if !plan.Undated {
 		dueNS = max(dueNS, plan.DatedNS)
 	}
+	return w.dateRefusalNeeds(broken, j, dueNS)
+}
+
+// dateRefusalNeeds is that for any request with a date, such as a revision.
+func (w *world) dateRefusalNeeds(broken []*replicaNode, j *job, dueNS int64) bool {
 	early := time.Unix(0, dueNS).Sub(w.clock().Add(w.setup.ahead))
 	healed := func(r *replicaNode) bool { return !slices.Contains(broken, r) }
 	deniesIt := func(r *replicaNode) bool { return healed(r) && r.clockError >= early }
-	return early > 0 && j.cell.count(deniesIt) > 0 && slices.ContainsFunc(j.putOffBy, healed)
+	return len(broken) > 0 && early > 0 && j.cell.count(deniesIt) > 0 && slices.ContainsFunc(j.putOffBy, healed)
 }
 
 func (r *replicaNode) unrest() string {

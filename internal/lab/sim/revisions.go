@@ -18,6 +18,8 @@ type reviser struct {
 	job     *job
 	command *wire.Revise
 	sentAt  time.Time
+	// tooNew says that it was refused for its date.
+	tooNew bool
 }
 
 // playRevisions draws nothing for a workload that has no dockets, so those runs are not changed by it.
@@ -37,7 +39,7 @@ func (w *world) playRevisions() {
 
 func (w *world) playRevision() {
 	request, command := w.load.Revise(w.occasion())
-	r := &reviser{&job{Request: request, cell: w.firstHome(request.Tenant)}, command, w.clock()}
+	r := &reviser{job: &job{Request: request, cell: w.firstHome(request.Tenant)}, command: command, sentAt: w.clock()}
 	w.revisers = append(w.revisers, r)
 	w.revise(r)
 	for _, again := range []func(*reviser){w.revise, w.readDocket} {
@@ -53,11 +55,13 @@ func (w *world) revise(r *reviser) {
 		return
 	}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Revise{Revise: r.command}}}
-	w.attempt(r.job, oneOf(w.random, r.job.cell.replicas...), workload.Revise, request, w.patience(), func(answer *replica.Answer, line *workload.Attempt) {
+	asked := oneOf(w.random, r.job.cell.replicas...)
+	w.attempt(r.job, asked, workload.Revise, request, w.patience(), func(answer *replica.Answer, line *workload.Attempt) {
 		reading := &wire.DocketReading{}
 		switch {
 		case answer.Refusal == engine.Conflicts, answer.Refusal == engine.TooNew:
 			w.reached["revision refused"]++
+			r.tooNew = r.tooNew || answer.Refusal == engine.TooNew
 			line.HTTP = http.StatusUnprocessableEntity
 		case answer.Refusal != engine.Accepted || reading.UnmarshalVT(answer.Record) != nil:
 			w.fail("the revision of %s met refusal %d", r.job.ID, answer.Refusal)
@@ -68,6 +72,9 @@ func (w *world) revise(r *reviser) {
 		if status == http.StatusOK || status == http.StatusUnprocessableEntity {
 			r.job.final = true
 			return
+		}
+		if status == http.StatusServiceUnavailable {
+			w.notePutOff(r.job, asked)
 		}
 		w.after(w.between(20*ms, 600*ms), func() { w.revise(r) })
 	})
@@ -139,8 +146,9 @@ func (w *world) checkDocketsAfterReplay(allRestored bool) {
 	}
 	for _, r := range w.revisers {
 		tenant := r.job.Tenant
-		restored := allRestored && !w.isRevisedSinceRestore(r)
-		if err := w.load.AfterReplay(r.job.Request, w.homeOf(tenant).furthest().ReadDocket(tenant, r.claim()), run, restored); err != nil {
+		reading := w.homeOf(tenant).furthest().ReadDocket(tenant, r.claim())
+		restored := allRestored && !w.isRevisedSinceRestore(r, reading.RestoredMs)
+		if err := w.load.AfterReplay(r.job.Request, reading, run, restored); err != nil {
 			w.fail("after the replay %v", err)
 		}
 		w.reached["docket held against the logs after a replay"]++
@@ -148,8 +156,10 @@ func (w *world) checkDocketsAfterReplay(allRestored bool) {
 }
 
 // isRevisedSinceRestore reports whether a new sender has come for the same docket, as one may while a log is awaited.
-func (w *world) isRevisedSinceRestore(of *reviser) bool {
-	return slices.ContainsFunc(w.revisers, func(r *reviser) bool {
-		return !r.job.dropped && r.job.Tenant == of.job.Tenant && r.job.ID == of.job.ID
+// A change that is dated before the restore, or too far ahead, does not count. Nor does any if the docket knows of no restore.
+func (w *world) isRevisedSinceRestore(of *reviser, restoredMS int64) bool {
+	return restoredMS != 0 && slices.ContainsFunc(w.revisers, func(r *reviser) bool {
+		isSame := r.job.Tenant == of.job.Tenant && r.claim() == of.claim()
+		return isSame && !r.job.dropped && !r.tooNew && r.command.DatedNs >= time.UnixMilli(restoredMS).UnixNano()
 	})
 }
