@@ -229,11 +229,28 @@ groups:
           runbook: docs/operating/keys.md#renewing-certificates
 
       - alert: UnidoseCertificateExpiring
-        expr: unidose_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        expr: unidose_certificate_expiry_timestamp_seconds{of!="doors"} - time() < 21 * 86400
         for: 1h
         labels: {severity: page}
         annotations:
           summary: "The {{ $labels.of }} certificate that {{ $labels.node }} uses expires within three weeks"
+          runbook: docs/operating/keys.md#renewing-certificates
+
+      # A company's certificate may last for as little as a week.
+      - alert: UnidoseCompanyCertificateExpiring
+        expr: unidose_certificate_expiry_timestamp_seconds{of="doors"} - time() < 2 * 86400
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate that {{ $labels.node }} serves to clients expires within two days"
+          runbook: docs/operating/keys.md#renewing-certificates
+
+      - alert: UnidoseCompanyCertificateRefused
+        expr: unidose_certificate_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} can't use the files of doors.tls, and would not start again"
           runbook: docs/operating/keys.md#renewing-certificates
 
       - alert: UnidoseAuthorityExpiring

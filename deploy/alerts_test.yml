@@ -76,7 +76,21 @@ tests:
       - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a2", of="node"}', values: 3196800x120} # 37 days
       - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a3", of="node"}', values: 1728000x120} # 20 days
       - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a1", of="authority"}', values: 8640000x120} # 100 days
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a1", of="doors"}', values: 432000x120} # 5 days
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a2", of="doors"}', values: 86400x120} # 1 day
+      - {series: 'unidose_certificate_refused{node="a1"}', values: 0x120}
+      - {series: 'unidose_certificate_refused{node="a2"}', values: 1x120}
     alert_rule_test:
+      - alertname: UnidoseCompanyCertificateExpiring
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {node: a2, of: doors, severity: page}
+            exp_annotations: {summary: The certificate that a2 serves to clients expires within two days, runbook: docs/operating/keys.md#renewing-certificates}
+      - alertname: UnidoseCompanyCertificateRefused
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {node: a2, severity: ticket}
+            exp_annotations: {summary: "a2 can't use the files of doors.tls, and would not start again", runbook: docs/operating/keys.md#renewing-certificates}
       - alertname: UnidoseCertificateNotRenewed
         eval_time: 90m
         exp_alerts:

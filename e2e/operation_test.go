@@ -21,6 +21,7 @@ import (
 	"larchfield.example/unidose/internal/lab/slow"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys/keystest"
 )
 
 // probe asks a replica or a shim for a path, with no token.
@@ -51,7 +52,7 @@ func (c *cell) awaitProbe(name, path string, status int, text string) {
 }
 
 func TestTheRulesAndTheDashboardNameOnlyWhatExists(t *testing.T) {
-	c := startCellWithSpares(t, 1, slackTiming)
+	c := startCellWithSpares(t, 1, slackTiming, servingSecret(keystest.NewSecret(t, keystest.NewCompany(t).Issue(keystest.ECDSA))))
 	c.caller.place("a1", newOrder("o-1", "p1", "d0003", 1))
 	c.awaitProbe("a1", "/metrics", 200, `unidose_order_answers_total{cell="a",node="a1",outcome="dispensed",zone="z1"} 1`)
 	c.awaitProbe("a5", "/metrics", 200, `unidose_recent_call_seconds{cell="a",node="a5",percentile="50",system="register"`)

@@ -18,6 +18,7 @@ import (
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/sys/openfiles"
 )
 
@@ -35,13 +36,20 @@ func Run(ctx context.Context, deployment *config.Deployment, machine string) err
 		return err
 	}
 	defer post.Close()
-	if post.Name == "" {
-		return runSpare(ctx, post)
+	company, err := keys.LoadCompany(func() (cert, key string) { return post.Deployment().Doors.Files() })
+	if err != nil {
+		return err
 	}
-	return runReplica(ctx, post)
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	go company.Watch(following)
+	if post.Name == "" {
+		return runSpare(ctx, post, company)
+	}
+	return runReplica(ctx, post, company)
 }
 
-func runReplica(ctx context.Context, post *spared.Post) error {
+func runReplica(ctx context.Context, post *spared.Post, company *keys.Company) error {
 	deployment, name, identity := post.Began, post.Name, post.Identity
 	cell, id, err := deployment.Replica(name)
 	if err != nil {
@@ -80,7 +88,7 @@ func runReplica(ctx context.Context, post *spared.Post) error {
 	go node.trail.Run(running)
 	doors, err := host.New(deployment, member, node, keeper)
 	if err == nil {
-		err = openTCPDoors(running, doors, identity.Serving())
+		err = openTCPDoors(running, doors, company.Serving(identity))
 	}
 	if err != nil {
 		return errors.Join(err, node.Close())
@@ -91,7 +99,7 @@ func runReplica(ctx context.Context, post *spared.Post) error {
 		return errors.Join(err, node.Close())
 	}
 
-	https := newHTTPS(routes(deployment, cell, node, doors), identity.Serving())
+	https := newHTTPS(routes(deployment, cell, node, doors, company), company.Serving(identity))
 	defer https.Close()
 	served := make(chan error, 1)
 	gated := guard(running, listener, httpsLimits, keeper)

@@ -14,10 +14,11 @@ import (
 	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // runSpare gives its word to the cell's nodes, and takes nothing else from them.
-func runSpare(ctx context.Context, post *spared.Post) error {
+func runSpare(ctx context.Context, post *spared.Post, company *keys.Company) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	peers, err := net.Listen("tcp", config.ListenAddress(post.Machine.Peer))
@@ -35,7 +36,7 @@ func runSpare(ctx context.Context, post *spared.Post) error {
 	if err != nil {
 		return err
 	}
-	https := newHTTPS(spareRoutes(post), post.Identity.Serving())
+	https := newHTTPS(spareRoutes(post, company), company.Serving(post.Identity))
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() { served <- https.ServeTLS(hangUpListener{gate.Guard(clients, httpsLimits)}, "", "") }()
@@ -50,10 +51,10 @@ func runSpare(ctx context.Context, post *spared.Post) error {
 	return err
 }
 
-func spareRoutes(post *spared.Post) http.Handler {
+func spareRoutes(post *spared.Post, company *keys.Company) http.Handler {
 	a, nodes := post.Began.App, post.Began.Nodes("")
 	node := nodes[slices.IndexFunc(nodes, func(node config.Node) bool { return node.Name == post.Machine.Name })]
-	monitor := metrics.ForSpare(a, node.Cell, health.SpareName(node), node.Zone, health.NewWatch(post.Describe), metrics.ForKeys(a, post.Identity))
+	monitor := metrics.ForSpare(a, node.Cell, health.SpareName(node), node.Zone, health.NewWatch(post.Describe), metrics.ForDoors(a, post.Identity, company))
 	door := api.ForSpare(node, post.Describe, post.Holdings)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slices.Contains(metrics.Paths(), r.URL.Path) {

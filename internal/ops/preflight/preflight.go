@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/mapping"
 )
 
@@ -42,8 +43,10 @@ func Check(ctx context.Context, a *app.Definition, dir string, readToken func(*c
 	warnings, err := mapping.Check(d)
 	f.add(err)
 	f.Notes = append(f.Notes, warnings...)
-	if f.checkDisks(d) { // Only a replica's machine needs the issuers' files.
+	if f.checkDisks(d) { // Only a replica's machine needs these files.
 		f.add(access.CheckIssuers(a, d.Dir, d.Issuers))
+		_, err := keys.LoadCompany(d.Doors.Files)
+		f.add(err)
 	}
 	f.checkCells(ctx, d, readToken)
 	return f

@@ -41,6 +41,7 @@ type Deployment struct {
 	// site's own. Add one if your clients already sign in with a provider. journal/access.md has the
 	// cost: over 100 µs to verify a JWT, and 0.46 µs each time after that.
 	Issuers []Issuer `toml:"issuer"`
+	Doors   Doors    `toml:"doors"`
 	// Sections points to the application's own part of the file, if it has one.
 	Sections any `toml:"-"`
 

@@ -62,6 +62,9 @@ func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 
 func (d *Deployment) resolvePaths() {
 	d.MarkerDir = d.absolute(d.MarkerDir)
+	if files := d.Doors.TLS; files != nil {
+		files.Cert, files.Key = d.absolute(files.Cert), d.absolute(files.Key)
+	}
 	for _, cell := range d.Cells {
 		for machine := range cell.EachMachine {
 			machine.Data = d.absolute(machine.Data)

@@ -66,8 +66,8 @@ func (c keyCheck) refuseUnknown(prefix string, written any, types ...reflect.Typ
 	case table:
 		for _, key := range slices.Sorted(maps.Keys(written)) {
 			path := prefix + key
-			if inner, found := c.typeOfKey(key, types); found {
-				errs = append(errs, c.refuseUnknown(path+".", written[key], inner))
+			if inner := c.typesOfKey(key, types); inner != nil {
+				errs = append(errs, c.refuseUnknown(path+".", written[key], inner...))
 			} else if strings.Contains(key, ".") || !slices.Contains(c.alsoKnown, strings.ToLower(path)) {
 				errs = append(errs, c.unknown(path))
 			}
@@ -83,26 +83,26 @@ func (c keyCheck) unknown(path string) error {
 	return fmt.Errorf("unknown setting %s", path)
 }
 
-// typeOfKey returns the type that a table's key is decoded into. Like the decoder, it
-// ignores case.
-func (c keyCheck) typeOfKey(key string, tables []reflect.Type) (reflect.Type, bool) {
+// typesOfKey returns the types that a table's key is decoded into: an application may have a
+// table of its own called doors. Like the decoder, it ignores case.
+func (c keyCheck) typesOfKey(key string, tables []reflect.Type) (types []reflect.Type) {
 	for _, t := range tables {
 		for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice {
 			t = t.Elem()
 		}
 		switch t.Kind() {
 		case reflect.Interface:
-			return t, true
+			types = append(types, t)
 		case reflect.Map:
-			return t.Elem(), true
+			types = append(types, t.Elem())
 		case reflect.Struct:
 			for _, field := range c.fieldsOf(t) {
 				name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 				if field.IsExported() && name != "-" && strings.EqualFold(cmp.Or(name, field.Name), key) {
-					return field.Type, true
+					types = append(types, field.Type)
 				}
 			}
 		}
 	}
-	return nil, false
+	return types
 }

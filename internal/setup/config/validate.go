@@ -57,6 +57,7 @@ func (d *Deployment) Validate() error {
 	}
 	v.folders(d)
 	v.issuers(d.Issuers)
+	v.doors(d.Doors)
 	return errors.Join(v.problems...)
 }
 

@@ -90,6 +90,7 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: current.certificates,
 		RootCAs:      current.roots.pool(),
+		NextProtos:   askingForTheNode(),
 		ServerName:   peerName,
 		// ServerName alone would also accept a replica whose host is called
 		// peerName.
@@ -127,5 +128,5 @@ func Trusting(dir string, further ...*wire.Revocation) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), VerifyConnection: trust.Check}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), NextProtos: askingForTheNode(), VerifyConnection: trust.Check}, nil
 }

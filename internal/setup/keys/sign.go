@@ -23,7 +23,17 @@ func (a *Authority) Sign(statement []byte) ([]byte, error) {
 }
 
 func sign(signer tls.Certificate, statement []byte) ([]byte, error) {
-	return crypto.SignMessage(signer.PrivateKey.(crypto.Signer), rand.Reader, statement, crypto.SHA256)
+	return crypto.SignMessage(signer.PrivateKey.(crypto.Signer), rand.Reader, statement, schemes[signer.Leaf.PublicKeyAlgorithm].hash)
+}
+
+// schemes says how each kind of key that TLS can load signs a statement, and so how that is checked.
+var schemes = map[x509.PublicKeyAlgorithm]struct {
+	hash      crypto.Hash
+	algorithm x509.SignatureAlgorithm
+}{
+	x509.ECDSA:   {crypto.SHA256, x509.ECDSAWithSHA256},
+	x509.RSA:     {crypto.SHA256, x509.SHA256WithRSA},
+	x509.Ed25519: {0, x509.PureEd25519},
 }
 
 // Verify checks that an authority of the deployment in dir signed the statement.
@@ -47,5 +57,5 @@ func (v *View) VerifyByIssuer(statement, signature []byte) error {
 }
 
 func signed(root *x509.Certificate, statement, signature []byte) bool {
-	return root.CheckSignature(x509.ECDSAWithSHA256, statement, signature) == nil
+	return root.CheckSignature(schemes[root.PublicKeyAlgorithm].algorithm, statement, signature) == nil
 }

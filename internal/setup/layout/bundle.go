@@ -21,7 +21,7 @@ import (
 func BundleDir(dir, host string) string { return filepath.Join(dir, "bundles", host) }
 
 // WriteBundles brings each host's bundle up to date, and counts them. A bundle has
-// its own nodes' keys, and never the authority's key or a client's token.
+// its own nodes' keys, with that of doors.tls if they serve clients, and never the authority's key or a client's token.
 func WriteBundles(d *config.Deployment) (int, error) {
 	files := map[string][]string{}
 	for _, node := range d.Nodes("") {
@@ -45,6 +45,9 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 		if node.Cell != "" {
 			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
+			if pair := d.Doors.TLS; pair != nil {
+				files[node.Host] = append(files[node.Host], inFolder(d, pair.Cert, pair.Key)...)
+			}
 		}
 	}
 	for host, paths := range files {
@@ -68,6 +71,11 @@ func mappingsOf(d *config.Deployment, shim string) (files []string) {
 			files = append(files, neighbour.Mapping)
 		}
 	}
+	return inFolder(d, files...)
+}
+
+// inFolder returns those of the files that the deployment's folder has.
+func inFolder(d *config.Deployment, files ...string) []string {
 	slices.Sort(files)
 	return slices.DeleteFunc(slices.Compact(files), func(file string) bool {
 		_, err := os.Stat(file)
