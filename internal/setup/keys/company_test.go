@@ -138,7 +138,7 @@ func TestTheDeploymentsOwnClientsAreShownTheNodesCertificate(t *testing.T) {
 	cert, key := keystest.NewSecret(t, ca.Issue(keystest.RSA)).Files()
 	company := must(LoadCompany(func() (string, string) { return cert, key }))
 	node, serving := ids["a1"].View().leaf(), company.Serving(ids["a1"])
-	for name, client := range map[string]*tls.Config{"a command": must(Trusting(dir)), "a replica": ids["a2"].Dialing("a1")} {
+	for name, client := range map[string]*tls.Config{"a command": must(Trusting(dir)), "a replica": ids["a2"].DialingDoor("a1")} {
 		if !shownTo(t, client, serving).Equal(node) {
 			t.Errorf("%s was shown another", name)
 		}

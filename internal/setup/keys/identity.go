@@ -90,7 +90,6 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: current.certificates,
 		RootCAs:      current.roots.pool(),
-		NextProtos:   askingForTheNode(),
 		ServerName:   peerName,
 		// ServerName alone would also accept a replica whose host is called
 		// peerName.
@@ -101,6 +100,13 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 			return id.View().Check(state)
 		},
 	}
+}
+
+// DialingDoor is Dialing for the named node's client API.
+func (id *Identity) DialingDoor(peerName string) *tls.Config {
+	config := id.Dialing(peerName)
+	config.NextProtos = askingForTheNode()
+	return config
 }
 
 // Serving configures the client API, for HTTP/2 and HTTP/1.1. Clients bring a
