@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -108,12 +109,45 @@ func (s *service) awaitActions(system, member string, count int) {
 	})
 }
 
+func (s *service) run(succeeds bool, phrase, command string, args ...string) {
+	s.t.Helper()
+	s.binarySays(s.program, s.deployment.Dir, succeeds, phrase, command, args...)
+}
+
+// backUp returns what loses the replicas' disks, and starts them from that backup.
+func (s *service) backUp() (restore func()) {
+	place := "file://" + s.t.TempDir()
+	s.run(true, "", "backup", "--to", place)
+	return func() {
+		s.kill(s.named(false)...)
+		for _, member := range s.deployment.Cells[0].Replicas {
+			must(s.t, os.RemoveAll(member.Data))
+		}
+		s.run(true, "", "restore", "--from", place)
+		s.restart(s.named(false)...)
+	}
+}
+
+// unfence gives the stand-ins' logs.
+func (s *service) unfence(succeeds bool, phrase string, flags ...string) {
+	s.t.Helper()
+	for _, system := range s.deployment.Systems {
+		if system.Standin != nil {
+			flags = append(flags, "--log", system.Name+"="+system.ActionLog())
+		}
+	}
+	s.run(succeeds, phrase, "unfence", append(flags, "a", "--why", "a drill", "--tokens-checked")...)
+}
+
 // A chain is checkout, which is told only of the replica a1 of payments.
 type chain struct {
 	checkout, payments *service
 	// tokenFile is checkout's copy.
 	tokenFile string
 }
+
+// shortHorizon shortens the wait that follows a restore.
+func shortHorizon(d *config.Deployment) { d.Tasks.Ahead.Duration = 10 * time.Second }
 
 func startChain(t *testing.T, editPayments func(*config.Deployment)) *chain {
 	t.Helper()
@@ -122,7 +156,7 @@ func startChain(t *testing.T, editPayments func(*config.Deployment)) *chain {
 	c := &chain{tokenFile: filepath.Join(t.TempDir(), "token")}
 	c.payments = newService(t, outline("payments", once.Words{Tenant: "merchant", Task: "payment", Subject: "payer"}, "fraud", "card", "ledger"), editPayments)
 	must(t, os.WriteFile(c.tokenFile, []byte(c.payments.token()+"\r\n"), 0o600))
-	c.checkout = newService(t, outline("checkout", once.Words{Tenant: "shop", Task: "purchase", Subject: "buyer"}, "payments", "warehouse"), nil, "--outside",
+	c.checkout = newService(t, outline("checkout", once.Words{Tenant: "shop", Task: "purchase", Subject: "buyer"}, "payments", "warehouse"), shortHorizon, "--outside",
 		fmt.Sprintf("payments=%s,once,token=%s,ca=%s", c.payments.member("a1").API, c.tokenFile, keys.CAFile(c.payments.deployment.Dir)))
 	return c
 }
@@ -266,25 +300,32 @@ func TestACallWhoseRecordHasExpiredAtTheCalleeIsNotVoid(t *testing.T) {
 
 // The payment is rejected, so no log of a system that changes something can bring it back.
 func TestACallThatARestoredCalleeHasForgottenIsNotVoid(t *testing.T) {
-	c := startChain(t, func(d *config.Deployment) { d.Tasks.Ahead.Duration = time.Second })
-	payments, place := c.payments, "file://"+t.TempDir()
-	run := func(name string, args ...string) {
-		payments.binarySays(payments.program, payments.deployment.Dir, true, "", name, args...)
-	}
-	run("backup", "--to", place)
+	c := startChain(t, shortHorizon)
+	restore := c.payments.backUp()
 	c.loseReply("ann", 113)
-	payments.kill(payments.named(false)...)
-	for _, member := range payments.deployment.Cells[0].Replicas {
-		must(t, os.RemoveAll(member.Data))
-	}
-	run("restore", "--from", place)
-	payments.restart(payments.named(false)...)
-	flags := []string{"a", "--why", "a drill", "--tokens-checked"}
-	for _, system := range payments.deployment.Systems {
-		flags = append(flags, "--log", system.Name+"="+system.ActionLog())
-	}
-	run("unfence", flags...)
+	restore()
+	c.payments.unfence(true, "")
 	c.wantLeftToAPerson("ann")
+}
+
+func TestARestoredCallerGoesOnOnlyOnItsOperatorsWord(t *testing.T) {
+	c := startChain(t, nil)
+	c.mustBuy("kept")
+	restore := c.checkout.backUp()
+	c.mustBuy("lost")
+	restore()
+	empty := filepath.Join(t.TempDir(), "empty")
+	must(t, os.WriteFile(empty, nil, 0o600))
+	flags := []string{"--log", "payments=" + empty, "--despite", "payments:unmarked", "--despite", "payments:witnessed"}
+	c.checkout.unfence(false, "payments:unlogged", flags...)
+	c.checkout.unfence(true, "", append(flags, "--despite", "payments:unlogged")...)
+	c.mustBuy("new")
+	if record, err := c.buy(c.checkout.context(), "lost", 100); err == nil {
+		t.Errorf("the forgotten purchase was taken again, as %s", record.JSON)
+	}
+	if got, want := c.payments.actions("card", "account"), (map[string]int{"kept": 1, "lost": 1, "new": 1}); !maps.Equal(got, want) {
+		t.Errorf("the charges are %v", got)
+	}
 }
 
 func TestAChainNamesAWrongTokenOrAuthorityAndTakesUpTheRightOne(t *testing.T) {
@@ -293,7 +334,7 @@ func TestAChainNamesAWrongTokenOrAuthorityAndTakesUpTheRightOne(t *testing.T) {
 	try := func(succeeds bool, phrase string, cents int) {
 		t.Helper()
 		request := fmt.Sprintf(`{"payer": "ann", "payee": "bob", "cents": %d, "made_at": %q}`, cents, time.Now().Format(time.RFC3339))
-		checkout.binarySays(checkout.program, checkout.deployment.Dir, succeeds, phrase, "try", "--system", "payments", "--for", "corner", "--perform", "--patience", "1m", request)
+		checkout.run(succeeds, phrase, "try", "--system", "payments", "--for", "corner", "--perform", "--patience", "1m", request)
 	}
 	useToken := func(name string, roles ...access.Role) {
 		token, err := access.Issue(payments.App, payments.Dir, name, []string{"corner"}, roles)

@@ -276,7 +276,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	sound = true
 	for _, line := range lines {
 		if before := s.callBefore(line.Call); before != "" && !hasCall(lines, before) && !s.onWord[task] {
-			s.suspect(line.Call, "the log of %s lacks the call that came before it", callid.System(before))
+			s.suspectLack(s.logsOf(callid.System(before), callid.Tenant(line.Call)), line.Call, "the log of %s lacks the call that came before it", callid.System(before))
 			index, _ := engine.FindCall(s.App.Rules, before)
 			sound = sound && s.App.Rules.Calls()[index].Harmless
 		}

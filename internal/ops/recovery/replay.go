@@ -56,6 +56,8 @@ type Replay struct {
 	Waiting *wire.Waiting
 	// Settling has the labels of the instances that the cell's shims ask to settle its mark.
 	Settling map[string]bool
+	// Unlogged has those of the instances that are known to keep no action log.
+	Unlogged map[string]bool
 	// Shims names those that may front each instance, by its label.
 	Shims map[string][]string
 	// Despite has the calls at which a log does not look whole, though the operator knows that it is.

@@ -159,6 +159,15 @@ func (s *search) suspect(call, format string, args ...any) {
 	}
 }
 
+// suspectLack is for a call that one of those logs should have. An instance that keeps none gives one sign for all its calls.
+func (s *search) suspectLack(labels []string, call, format string, args ...any) {
+	if len(labels) != 1 || !s.Unlogged[labels[0]] {
+		s.suspect(call, format, args...)
+		return
+	}
+	s.suspectOnce(labels[0]+":unlogged", "%s", s.App.Say("it is another service, which keeps no log of calls, so going on may fail a {task} that it served in the lost time, or make that call again"))
+}
+
 // isCovered reports whether the logs are said to be whole as far back as the line.
 func (s *search) isCovered(line *outside.Action) bool {
 	return s.cell.IsRecent(line) || !s.WholeSince.IsZero() && line.AtUS >= s.WholeSince.UnixMicro()
@@ -342,7 +351,8 @@ func (s *search) searchLog(ctx context.Context, system string, found surveyedLog
 		s.onWord[taskOf(attempt.Call)] = true
 	}
 	for _, attempt := range s.cell.Lacking {
-		s.suspect(attempt.Call, "the cell knows that it was performed, and the log of %s lacks it", wire.Label(system, attempt.Instance))
+		label := wire.Label(system, attempt.Instance)
+		s.suspectLack([]string{label}, attempt.Call, "the cell knows that it was performed, and the log of %s lacks it", label)
 	}
 	s.checkSightings(system, found)
 	s.checkMarks(found)
