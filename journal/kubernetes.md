@@ -36,7 +36,7 @@ So each replica has an *anchor*, an idle pod that must be on the replica's host.
 - If both are deleted, or the host reboots, the replica is a suspect, as on any machine.
 
 **What failed.** In the first test of a drain the replica stayed pending for the two minutes that the test waits. Its anchor had still been terminating when it was first tried, and, as we read it, the scheduler does not try a pod again when one that it has affinity to is deleted.
-The anchor now has no grace period.
+The anchor now has no grace period, and the test passes.
 
 **Zones with no names** were our first idea: affinity would keep a zone's pods together, and apart from the others'. But Kubernetes counts only pods that match *all* of a pod's required terms, so that can't be had beside the anchor. We did not try it. `--zones` names them.
 
@@ -62,7 +62,7 @@ A spare is ready only while it holds a name. So `minAvailable: 4`, over a cell's
 ## The tests
 
 `TestTheCommandsOfTheManifestsFoundACellOnceAndOutliveAZoneAndAPod` needs no Kubernetes, and takes about 20 s. `TestOnAControlPlane` runs etcd, the API server, the scheduler and the controller manager, with two hosts in each zone, and plays their kubelets.
-It taints a3's host before it deletes that pod, so that only the anchor brings it back. It took over two minutes on a busy machine, so it runs only as `.ci/run kubernetes`.
+It taints a3's host before it deletes that pod, so that only the anchor brings it back. It took 192 s on a busy machine, so it runs only as `.ci/run kubernetes`.
 In both, each pod is a process of user 65532 in an empty root, with its Secret as read-only symbolic links.
 
 The real API server found one fault: after a plain `kubectl apply`, one with `--server-side` was refused, since a claim's template left out its defaults.

@@ -52,6 +52,9 @@ one is moved to it. Comments that you added to the file are not kept.`,
 		if hostsFile != "" {
 			next = fmt.Sprintf(p.App.Say("copy every host's bundle to it afresh, and on the new cell's hosts: {name} up BUNDLE --host NAME --cell %s\nThen here, once: {name} found %s"), cell.Name, args[0])
 		}
+		if _, notOnKubernetes := openCluster(d); notOnKubernetes == nil {
+			next = p.applyAndFound(args[0])
+		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Added cell %s. To run it, %s\n", cell.Name, next)
 		return err
 	})

@@ -49,6 +49,10 @@ func (p *Program) nextOnKubernetes(cmd *cobra.Command, d *config.Deployment, pod
 			cmd.PrintErrf("warning: system %s is on loopback, which in a pod is that pod itself\n", system.Label())
 		}
 	}
+	return p.applyAndFound(dir)
+}
+
+func (p *Program) applyAndFound(dir string) string {
 	return fmt.Sprintf("kubectl apply -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
 }
 

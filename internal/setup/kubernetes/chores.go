@@ -48,7 +48,7 @@ func (c *Cluster) backupURL() string { return cmp.Or(c.BackupTo, "file://"+c.Dat
 func (c *Cluster) backupObject(files Files) object {
 	name, gib := c.nameOf(backup), 0
 	if c.BackupTo == "" {
-		name, gib = name+"-to-volume", c.VolumeGiB*len(c.Deployment.Cells)
+		name, gib = name+"-to-volume", c.VolumeGiB
 	}
 	p := c.newPod(c.labels("chore", name), "100m", "256Mi", "backup", c.folder(), "--to", c.backupURL(), "--every", "1m")
 	p.mount("folder", c.folder(), folderVolume(c.nameOf(backup), append(slices.Collect(maps.Keys(files)), keys.RevokedFile(""))...))

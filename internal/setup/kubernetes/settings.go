@@ -26,7 +26,7 @@ type Settings struct {
 	Image        string            `toml:"image" comment:"A pod takes a new image when you delete it."`
 	BackupTo     string            `toml:"backup_to" comment:"An s3:// URL. If it is empty, backups go to a volume in the cluster."`
 	StorageClass string            `toml:"storage_class" comment:"These two can't be changed once they have been applied. An empty class is the cluster's default."`
-	VolumeGiB    int               `toml:"volume_gib" comment:"The size of a replica's volume."`
+	VolumeGiB    int               `toml:"volume_gib" comment:"The size of each replica's volume, and of the backups'."`
 	Secrets      map[string]string `toml:"secrets" comment:"Secrets of your own, each mounted at a folder in the pods that read a file there:\n\"/tls\" = \"NAME\""`
 }
 
