@@ -106,6 +106,13 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 	}
 }
 
+// DialingDoor is Dialing for the named node's client API.
+func (id *Identity) DialingDoor(peerName string) *tls.Config {
+	config := id.Dialing(peerName)
+	config.NextProtos = askingForTheNode()
+	return config
+}
+
 // Serving configures the client API, for HTTP/2 and HTTP/1.1. Clients bring a
 // token rather than a certificate.
 func (id *Identity) Serving() *tls.Config {
@@ -131,5 +138,5 @@ func Trusting(dir string, further ...*wire.Revocation) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), VerifyConnection: trust.Check}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), NextProtos: askingForTheNode(), VerifyConnection: trust.Check}, nil
 }
