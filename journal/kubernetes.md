@@ -26,7 +26,7 @@ It must outlive a pod, and must never be cloned or restored with the disk.
 | `hostPath` under `/run` | The folder is root's, so a container would have to run as root to give it away. |
 | **`hostPath` of `/dev/shm`** | Anyone may write there, and it ends with the boot. The pod sees the host's other files there, as far as their modes allow. A `subPath` would hide those, but its mode is up to the kubelet, which we could not run. |
 
-Any `hostPath` needs the `privileged` standard. In all else the pods meet `restricted`.
+Any `hostPath` needs the `privileged` standard, which the manifests set on the namespace. An independent model found that they would do so to `kube-system` too (N2912), so `default` and `kube-…` are refused.
 
 **A marker on the host is not enough.** With a network disk, the scheduler may put the next pod on any host of the zone, where it has no marker.
 So each replica has an *anchor*, an idle pod that must be on the replica's host. The replica must in turn be beside a pod with a label that both have. With no anchor it matches only itself, and Kubernetes then lets it go anywhere.
@@ -58,6 +58,10 @@ A running pod sees only the paths that its volume listed when it started. So the
 ## The budget
 
 A spare is ready only while it holds a name. So `minAvailable: 4`, over a cell's replicas and spares together, counts the names that serve, whichever machines have them.
+
+## A system on loopback
+
+That model also asked for `--outside` on loopback to be refused, since in a pod that is the pod itself (N2913). It only gets a warning: a tunnel in a sidecar is reached just so, and otherwise no call arrives anywhere.
 
 ## The tests
 

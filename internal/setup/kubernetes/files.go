@@ -47,6 +47,9 @@ func (c *Cluster) filesReadBy(node config.Node) (files []string) {
 		for _, issuer := range d.Issuers {
 			files = append(files, issuer.JWKSFile, issuer.CAFile)
 		}
+		if pair := d.Doors.TLS; pair != nil {
+			files = append(files, pair.Cert, pair.Key)
+		}
 	}
 	for _, system := range d.Fronted(node.Name) {
 		if system.TLS != nil {

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -84,6 +85,7 @@ func (s *Settings) Validate() (err error) {
 		}
 	}
 	require(labelPattern.MatchString(s.Namespace), "namespace: %q must be 1 to 63 of a-z, 0-9 and -, and neither start nor end with -", s.Namespace)
+	require(s.Namespace != "default" && !strings.HasPrefix(s.Namespace, "kube-"), "namespace: %q is the cluster's own, and the manifests would label it privileged", s.Namespace)
 	require(imagePattern.MatchString(s.Image), "image: %q is not the name of an image", s.Image)
 	require(s.BackupTo == "" || isStore(s.BackupTo), "backup_to: %q is not s3://BUCKET[/PREFIX]", s.BackupTo)
 	require(s.StorageClass == "" || subdomainPattern.MatchString(s.StorageClass), "storage_class: %q is not the name of a class", s.StorageClass)

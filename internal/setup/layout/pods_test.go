@@ -85,7 +85,7 @@ func TestEachSecretGoesOnlyToThePodThatNeedsIt(t *testing.T) {
 		t.Errorf("a file outside the folder gave %v", err)
 	}
 	settings := podsIn("ward").Settings
-	settings.Secrets = map[string]string{"/vendor": "vendor"}
+	settings.Secrets, d.Doors.TLS = map[string]string{"/vendor": "vendor", "/tls": "company"}, &config.DoorsTLS{Cert: "/tls/tls.crt", Key: "/tls/tls.key"}
 	for _, err := range []error{settings.Save(d.Dir), os.Mkdir(filepath.Dir(identity), 0o700), os.WriteFile(identity, []byte("a key"), 0o600), IssueKeys(d)} {
 		if err != nil {
 			t.Fatal(err)
@@ -103,15 +103,17 @@ func TestEachSecretGoesOnlyToThePodThatNeedsIt(t *testing.T) {
 			t.Errorf("%s is in %q, and should be in %q", file, got, want)
 		}
 	}
+	mounters := map[string][]string{}
 	for name, m := range manifestsIn(t, d, "3-nodes.yaml") {
-		mounted := false
 		for _, container := range m.Spec.Template.Spec.Containers {
 			for _, mount := range container.Mounts {
-				mounted = mounted || mount.Path == "/vendor"
+				mounters[mount.Path] = append(mounters[mount.Path], strings.TrimPrefix(name.(string), "unidose-"))
 			}
 		}
-		if mounted != strings.HasPrefix(name.(string), "unidose-shim-cabinet") {
-			t.Errorf("%s mounts the vendor's Secret: %t", name, mounted)
+	}
+	for folder, want := range map[string]string{"/vendor": "shim-cabinet shim-cabinet-2", "/tls": "a1 a2 a3 a4 a5"} {
+		if got := strings.Join(slices.Sorted(slices.Values(mounters[folder])), " "); got != want {
+			t.Errorf("%s is mounted by %q, and should be by %q", folder, got, want)
 		}
 	}
 }
@@ -136,6 +138,7 @@ func TestUsersTextStaysTextInAManifest(t *testing.T) {
 func TestWhatAClusterWouldRefuseLeavesNoFolder(t *testing.T) {
 	for want, edit := range map[string]func(*Pods){
 		"namespace":           func(p *Pods) { p.Namespace = "ward\nkind: Pod" },
+		"the cluster's own":   func(p *Pods) { p.Namespace = "kube-system" },
 		"image":               func(p *Pods) { p.Image = "a b" },
 		"backup_to":           func(p *Pods) { p.BackupTo = "file:///tmp" },
 		"three or more zones": func(p *Pods) { p.Zones = p.Zones[:2] },
