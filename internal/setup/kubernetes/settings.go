@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -26,7 +27,7 @@ type Settings struct {
 	Image        string            `toml:"image" comment:"A pod takes a new image when you delete it."`
 	BackupTo     string            `toml:"backup_to" comment:"An s3:// URL. If it is empty, backups go to a volume in the cluster."`
 	StorageClass string            `toml:"storage_class" comment:"These two can't be changed once they have been applied. An empty class is the cluster's default."`
-	VolumeGiB    int               `toml:"volume_gib" comment:"The size of a replica's volume."`
+	VolumeGiB    int               `toml:"volume_gib" comment:"The size of each replica's volume, and of the backups'."`
 	Secrets      map[string]string `toml:"secrets" comment:"Secrets of your own, each mounted at a folder in the pods that read a file there:\n\"/tls\" = \"NAME\""`
 }
 
@@ -84,6 +85,7 @@ func (s *Settings) Validate() (err error) {
 		}
 	}
 	require(labelPattern.MatchString(s.Namespace), "namespace: %q must be 1 to 63 of a-z, 0-9 and -, and neither start nor end with -", s.Namespace)
+	require(s.Namespace != "default" && !strings.HasPrefix(s.Namespace, "kube-"), "namespace: %q is the cluster's own, and the manifests would label it privileged", s.Namespace)
 	require(imagePattern.MatchString(s.Image), "image: %q is not the name of an image", s.Image)
 	require(s.BackupTo == "" || isStore(s.BackupTo), "backup_to: %q is not s3://BUCKET[/PREFIX]", s.BackupTo)
 	require(s.StorageClass == "" || subdomainPattern.MatchString(s.StorageClass), "storage_class: %q is not the name of a class", s.StorageClass)
