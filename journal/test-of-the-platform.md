@@ -37,10 +37,13 @@ OpenSSL made a root, two intermediates and 25 pairs, which were swapped in throu
 - **Served:** RSA, P-256, Ed25519, PKCS #1, CRLF with a byte order mark, UTF-16, a reversed chain, blocks with no line break between them, and one file from PKCS #12.
 - **Refused with a cause, while the last pair stayed:** two kinds of passphrase, swapped files, a wrong key, half a file, an empty one, DER, PKCS #7, indented text, a missing issuer, a client's certificate, a negative serial number and an RSA-PSS key.
 - **Served, though the client refused them:** RSA of 1,024 bits, and the two of N2911.
-- **No result:** P-521 was neither served nor refused within the second that the test allowed.
+- **P-521** was neither served nor refused within the second that a swap was allowed. A replica that started with it served it.
 
 HTTPS and MLLP of ten replicas, and HTTPS of two spares, showed the certificate. `curl` followed redirects between cells with only the company's root.
 Ten of the operator's commands still worked, and so did a replacement of the internal authority.
+
+`try` reached a callee with `[doors.tls]` when `ca` was the company's root, and not when it was the callee's `keys/ca.pem`. So change a caller's `ca` first.
+It could not verify an intermediate that OpenSSL had signed with RSA-PSS, though `curl` could.
 
 ## Kubernetes
 
@@ -49,4 +52,4 @@ A callee's token went only to its shims' Secrets. A second `found` was refused. 
 
 ## Not tested
 
-A callee's 429, a reply near 64 KiB, a caller with two cells, a callee or pods with `[doors.tls]`, orders through a renewal, and any running pod.
+A callee's 429, a reply near 64 KiB, a caller with two cells, pods with `[doors.tls]`, orders through a renewal, and any running pod.
