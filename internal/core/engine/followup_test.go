@@ -296,3 +296,24 @@ func TestAShimIsNotBelievedOnceItsStandbyHasFollowedTheCallUp(t *testing.T) {
 		v.Want("first", "dispensed")
 	}
 }
+
+// Were it woken only by the next tick, a replica that had restarted meanwhile would number its calls otherwise.
+func TestAReplyEndsItsTenantsRestAtOnce(t *testing.T) {
+	v := callOut(t, "cabinet", &wire.Abilities{})
+	others := strings.Fields("b c d e f g h i j k l m n o p q") // Enough to begin a probation.
+	for _, id := range append(others, "answered") {
+		v.Place(v.Order(id, id, id), et.Free)
+		v.WantSent("cabinet", id)
+	}
+	for _, id := range others {
+		v.end(id, &wire.Unsent{Refused: true, RetryAfterMs: 5000})
+	}
+	v.end("first", &wire.Unsent{Refused: true})
+	for range 5 {
+		v.Tick(100 * time.Millisecond)
+	}
+	v.WantSent("cabinet")
+
+	v.Reply("cabinet", "answered", et.Released)
+	v.WantSent("cabinet", "first")
+}

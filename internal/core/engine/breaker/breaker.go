@@ -75,14 +75,15 @@ func (b Breaker) LostTick() uint64 { return b.h.LostTick }
 // Trip puts the system on probation.
 func (b Breaker) Trip() { b.h.Probation = true }
 
-// Recover takes a fresh reply, which shows that the system is at work.
-func (b Breaker) Recover(tick uint64) {
+// Recover takes a fresh reply, which shows that the system is at work. It reports whether a paused call may now go on.
+func (b Breaker) Recover(tick uint64) (frees bool) {
 	h := b.h
 	if h.Probation {
 		h.Probation, h.BackTick = false, tick
 	}
-	h.Refused, h.Probes, h.ProbeNeedsMs = nil, 0, 0
+	h.Probes, h.ProbeNeedsMs = 0, 0
 	h.Unheard, h.Staked, h.Spared = 0, 0, 0
+	return b.forgetRefusals()
 }
 
 // BackTick is when its last probation ended.

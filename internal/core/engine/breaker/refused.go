@@ -24,7 +24,7 @@ func (b Breaker) findRefused(tenant string) (at int, found bool) {
 	})
 }
 
-// Refuse notes that the system has turned away a call of the tenant, which then rests until that tick.
+// Refuse notes that the system has turned away a call of the tenant, which then rests at least until that tick.
 func (b Breaker) Refuse(tenant string, restUntil uint64) {
 	at, found := b.findRefused(tenant)
 	if !found && len(b.h.Refused) == maxRefused {
@@ -34,7 +34,8 @@ func (b Breaker) Refuse(tenant string, restUntil uint64) {
 		b.h.Refused = slices.Insert(b.h.Refused, at, &wire.RefusedTenant{Tenant: strings.Clone(tenant)})
 	}
 	refused := b.h.Refused[at]
-	refused.RestUntilTick, refused.Times = restUntil, min(refused.Times+1, maxTimes)
+	refused.RestUntilTick = max(refused.RestUntilTick, restUntil)
+	refused.Times = min(refused.Times+1, maxTimes)
 }
 
 // Refusals counts the times that the system has done so on this probation.
@@ -62,8 +63,10 @@ func (b Breaker) KeepsPlaceFrom(refusals, tick uint64) bool {
 	return b.IsOffering(tick + offerTicks - refusals)
 }
 
-// EndOffer follows Recover, and reports whether any call may have been held for one.
-func (b Breaker) EndOffer() (held bool) {
-	held, b.h.RefusedWaitTick = b.h.RefusedWaitTick != 0, 0
+// forgetRefusals reports whether any call may have been held for one.
+// Nothing else ends a rest or an offer between two ticks.
+func (b Breaker) forgetRefusals() (held bool) {
+	held = b.h.RefusedWaitTick != 0 || len(b.h.Refused) > 0
+	b.h.Refused, b.h.RefusedWaitTick = nil, 0
 	return held
 }

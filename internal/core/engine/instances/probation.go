@@ -42,8 +42,7 @@ func (p *Pool) EndProbation(in *Instance) {
 		in.Debts.Clear()
 		in.heldBack.ReviewAll()
 	}
-	in.Breaker.Recover(p.now.Ticks())
-	if in.Breaker.EndOffer() {
+	if in.Breaker.Recover(p.now.Ticks()) {
 		p.tasks.ReviewPauses()
 	}
 	p.Stir(in)
