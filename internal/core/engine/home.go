@@ -34,7 +34,7 @@ func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
 		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.roll.IsHearingShims(), Horizon: e.horizon.Told(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
 		DisksFull: e.state.DisksFull, Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
-		Waiting: e.state.Waiting, FormerCallers: e.state.FormerCallers,
+		Waiting: e.state.Waiting, FormerCallers: e.state.FormerCallers, LeftOut: e.state.LeftOut,
 	})
 }
 

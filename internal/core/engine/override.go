@@ -22,6 +22,11 @@ func FirstOf(id string) (first string, isOverride bool) {
 	return strings.CutSuffix(id, ondisk.OverrideSuffix)
 }
 
+// OverriddenBy counts the tasks that the one with that id repeats.
+func OverriddenBy(id string) uint64 {
+	return uint64((len(id) - len(SendersID(id))) / len(ondisk.OverrideSuffix))
+}
+
 // SendersID returns the id under which a task's request was first sent.
 func SendersID(id string) string {
 	for range ondisk.MaxOverrides {

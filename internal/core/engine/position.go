@@ -3,6 +3,8 @@ package engine
 import (
 	"cmp"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A task's position is its place in the serial order, and so in every lane. It takes one
@@ -19,11 +21,22 @@ func (t liveTask) takePosition() {
 		return
 	}
 	e := t.engine
+	if !e.state.Settings.GetTotal() {
+		skipForFirsts(e.state, t.id())
+	}
 	e.state.LastPosition++
 	t.Position = e.state.LastPosition
 	e.table.Digest.AddNumber(t.Admission)
 	t.placeInChain()
 	t.joinLanes()
+}
+
+// skipForFirsts comes just before a task takes its position, and leaves one free for each task that it overrides.
+// A replay that must rebuild those then has positions which no log can have, even one that it lacks.
+func skipForFirsts(s *wire.EngineState, id string) {
+	skipped := OverriddenBy(id)
+	s.LastAdmission += skipped
+	s.LastPosition += skipped
 }
 
 // placeTasksOf comes before a change in the tenant's count of moves, which even a move that

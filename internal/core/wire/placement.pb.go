@@ -949,6 +949,7 @@ type Tenancies struct {
 	// These are as in its state.
 	Waiting       *Waiting   `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	FormerCallers []*Callers `protobuf:"bytes,631,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
+	LeftOut       *TenantSet `protobuf:"bytes,670,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,510,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Halted        bool  `protobuf:"varint,511,opt,name=halted,proto3" json:"halted,omitempty"`
@@ -1039,6 +1040,13 @@ func (x *Tenancies) GetWaiting() *Waiting {
 func (x *Tenancies) GetFormerCallers() []*Callers {
 	if x != nil {
 		return x.FormerCallers
+	}
+	return nil
+}
+
+func (x *Tenancies) GetLeftOut() *TenantSet {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -2007,7 +2015,7 @@ const file_placement_proto_rawDesc = "" +
 	"\aUnmoved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\x12$\n" +
-	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMoves\"\x82\x03\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMoves\"\xb2\x03\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
@@ -2016,7 +2024,8 @@ const file_placement_proto_rawDesc = "" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
 	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12+\n" +
 	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x128\n" +
-	"\x0eformer_callers\x18\xf7\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12\x16\n" +
+	"\x0eformer_callers\x18\xf7\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12.\n" +
+	"\bleft_out\x18\x9e\x05 \x01(\v2\x12.unidose.TenantSetR\aleftOut\x12\x16\n" +
 	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
 	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\x12\x1e\n" +
 	"\n" +
@@ -2145,9 +2154,10 @@ var file_placement_proto_goTypes = []any{
 	(*Horizon)(nil),        // 20: unidose.Horizon
 	(*Waiting)(nil),        // 21: unidose.Waiting
 	(*Callers)(nil),        // 22: unidose.Callers
-	(*CellVersion)(nil),    // 23: unidose.CellVersion
-	(*EventPage)(nil),      // 24: unidose.EventPage
-	(*Incident)(nil),       // 25: unidose.Incident
+	(*TenantSet)(nil),      // 23: unidose.TenantSet
+	(*CellVersion)(nil),    // 24: unidose.CellVersion
+	(*EventPage)(nil),      // 25: unidose.EventPage
+	(*Incident)(nil),       // 26: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -2166,29 +2176,30 @@ var file_placement_proto_depIdxs = []int32{
 	20, // 13: unidose.Tenancies.horizon:type_name -> unidose.Horizon
 	21, // 14: unidose.Tenancies.waiting:type_name -> unidose.Waiting
 	22, // 15: unidose.Tenancies.former_callers:type_name -> unidose.Callers
-	4,  // 16: unidose.Page.move:type_name -> unidose.Move
-	23, // 17: unidose.Page.version:type_name -> unidose.CellVersion
-	13, // 18: unidose.Page.values:type_name -> unidose.StoredValue
-	18, // 19: unidose.Page.shelter:type_name -> unidose.Shelter
-	24, // 20: unidose.Page.events:type_name -> unidose.EventPage
-	12, // 21: unidose.Page.retentions:type_name -> unidose.Retention
-	16, // 22: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	25, // 23: unidose.Page.incidents:type_name -> unidose.Incident
-	2,  // 24: unidose.Page.strays:type_name -> unidose.Home
-	17, // 25: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 26: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 27: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 28: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 29: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	11, // 30: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 31: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 32: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	23, // 33: unidose.Standing.version:type_name -> unidose.CellVersion
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 16: unidose.Tenancies.left_out:type_name -> unidose.TenantSet
+	4,  // 17: unidose.Page.move:type_name -> unidose.Move
+	24, // 18: unidose.Page.version:type_name -> unidose.CellVersion
+	13, // 19: unidose.Page.values:type_name -> unidose.StoredValue
+	18, // 20: unidose.Page.shelter:type_name -> unidose.Shelter
+	25, // 21: unidose.Page.events:type_name -> unidose.EventPage
+	12, // 22: unidose.Page.retentions:type_name -> unidose.Retention
+	16, // 23: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	26, // 24: unidose.Page.incidents:type_name -> unidose.Incident
+	2,  // 25: unidose.Page.strays:type_name -> unidose.Home
+	17, // 26: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 27: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 28: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 29: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 30: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 31: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 32: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 33: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	24, // 34: unidose.Standing.version:type_name -> unidose.CellVersion
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

@@ -1482,6 +1482,18 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftOut != nil {
+		size, err := m.LeftOut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.FormerCallers) > 0 {
 		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2754,6 +2766,10 @@ func (m *Tenancies) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeftOut != nil {
+		l = m.LeftOut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5408,6 +5424,42 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerCallers = append(m.FormerCallers, &Callers{})
 			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 670:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftOut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeftOut == nil {
+				m.LeftOut = &TenantSet{}
+			}
+			if err := m.LeftOut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -98,6 +98,8 @@ type ReplayStep struct {
 	Retired []string `protobuf:"bytes,510,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Only in the others.
 	Traces []*Trace `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
+	// Only in a page of a fenced cell's replay: the tenants that the run does not cover.
+	LeftOut *TenantSet `protobuf:"bytes,670,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The name of the sender's token.
 	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -158,6 +160,13 @@ func (x *ReplayStep) GetRetired() []string {
 func (x *ReplayStep) GetTraces() []*Trace {
 	if x != nil {
 		return x.Traces
+	}
+	return nil
+}
+
+func (x *ReplayStep) GetLeftOut() *TenantSet {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -301,17 +310,18 @@ var File_replay_proto protoreflect.FileDescriptor
 
 const file_replay_proto_rawDesc = "" +
 	"\n" +
-	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\"T\n" +
+	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\x1a\rwaiting.proto\"T\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\"\n" +
-	"\fwaiting_mark\x18\xf6\x04 \x01(\x06R\vwaitingMark\"\xb1\x01\n" +
+	"\fwaiting_mark\x18\xf6\x04 \x01(\x06R\vwaitingMark\"\xe1\x01\n" +
 	"\n" +
 	"ReplayStep\x12%\n" +
 	"\x05after\x18\x01 \x01(\v2\x0f.unidose.ReplayR\x05after\x12#\n" +
 	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12\x19\n" +
 	"\aretired\x18\xfe\x03 \x03(\tR\aretired\x12&\n" +
-	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12\x0e\n" +
+	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12.\n" +
+	"\bleft_out\x18\x9e\x05 \x01(\v2\x12.unidose.TenantSetR\aleftOut\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"\x8b\x01\n" +
 	"\x05Trace\x12-\n" +
 	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battempts\x12\x1d\n" +
@@ -345,20 +355,22 @@ var file_replay_proto_goTypes = []any{
 	(*Trace)(nil),      // 2: unidose.Trace
 	(*Overridden)(nil), // 3: unidose.Overridden
 	(*Home)(nil),       // 4: unidose.Home
-	(*Evidence)(nil),   // 5: unidose.Evidence
+	(*TenantSet)(nil),  // 5: unidose.TenantSet
+	(*Evidence)(nil),   // 6: unidose.Evidence
 }
 var file_replay_proto_depIdxs = []int32{
 	0, // 0: unidose.ReplayStep.after:type_name -> unidose.Replay
 	4, // 1: unidose.ReplayStep.homes:type_name -> unidose.Home
 	2, // 2: unidose.ReplayStep.traces:type_name -> unidose.Trace
-	5, // 3: unidose.Trace.attempts:type_name -> unidose.Evidence
-	3, // 4: unidose.Trace.overridden:type_name -> unidose.Overridden
-	5, // 5: unidose.Overridden.attempts:type_name -> unidose.Evidence
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: unidose.ReplayStep.left_out:type_name -> unidose.TenantSet
+	6, // 4: unidose.Trace.attempts:type_name -> unidose.Evidence
+	3, // 5: unidose.Trace.overridden:type_name -> unidose.Overridden
+	6, // 6: unidose.Overridden.attempts:type_name -> unidose.Evidence
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_replay_proto_init() }
@@ -368,6 +380,7 @@ func file_replay_proto_init() {
 	}
 	file_incident_proto_init()
 	file_placement_proto_init()
+	file_waiting_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

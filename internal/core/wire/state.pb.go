@@ -326,7 +326,9 @@ type EngineState struct {
 	WaitingReplay *Replay  `protobuf:"bytes,632,opt,name=waiting_replay,json=waitingReplay,proto3" json:"waiting_replay,omitempty"`
 	// Only while the cell is fenced: whom each instance has lost by the acts since.
 	FormerCallers []*Callers `protobuf:"bytes,633,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
-	Seating       *Seating   `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
+	// Only while the cell is fenced: the tenants whose positions a run has gone past. Only a late replay can give those back.
+	LeftOut *TenantSet `protobuf:"bytes,670,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	Seating *Seating   `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
 	// What a tenant that the cell owns, and that has no Tenancy, has in place of one.
 	Unmoved *Unmoved `protobuf:"bytes,211,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
@@ -707,6 +709,13 @@ func (x *EngineState) GetWaitingReplay() *Replay {
 func (x *EngineState) GetFormerCallers() []*Callers {
 	if x != nil {
 		return x.FormerCallers
+	}
+	return nil
+}
+
+func (x *EngineState) GetLeftOut() *TenantSet {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -4161,7 +4170,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x9a\x14\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xca\x14\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4216,7 +4225,8 @@ const file_state_proto_rawDesc = "" +
 	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
 	"\rwaiting_fence\x18\xf7\x04 \x01(\v2\x0e.unidose.FenceR\fwaitingFence\x127\n" +
 	"\x0ewaiting_replay\x18\xf8\x04 \x01(\v2\x0f.unidose.ReplayR\rwaitingReplay\x128\n" +
-	"\x0eformer_callers\x18\xf9\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12+\n" +
+	"\x0eformer_callers\x18\xf9\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12.\n" +
+	"\bleft_out\x18\x9e\x05 \x01(\v2\x12.unidose.TenantSetR\aleftOut\x12+\n" +
 	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
 	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +
 	"\vincarnation\x185 \x01(\x06R\vincarnation\x12&\n" +
@@ -4656,17 +4666,18 @@ var file_state_proto_goTypes = []any{
 	(*Replay)(nil),         // 46: unidose.Replay
 	(*Waiting)(nil),        // 47: unidose.Waiting
 	(*Callers)(nil),        // 48: unidose.Callers
-	(*Seating)(nil),        // 49: unidose.Seating
-	(*Unmoved)(nil),        // 50: unidose.Unmoved
-	(*Incident)(nil),       // 51: unidose.Incident
-	(*HoldCalls)(nil),      // 52: unidose.HoldCalls
-	(*Abilities)(nil),      // 53: unidose.Abilities
-	(*Resolve)(nil),        // 54: unidose.Resolve
-	(*Signature)(nil),      // 55: unidose.Signature
-	(*Subject)(nil),        // 56: unidose.Subject
-	(*Seat)(nil),           // 57: unidose.Seat
-	(*DocketName)(nil),     // 58: unidose.DocketName
-	(*Consent)(nil),        // 59: unidose.Consent
+	(*TenantSet)(nil),      // 49: unidose.TenantSet
+	(*Seating)(nil),        // 50: unidose.Seating
+	(*Unmoved)(nil),        // 51: unidose.Unmoved
+	(*Incident)(nil),       // 52: unidose.Incident
+	(*HoldCalls)(nil),      // 53: unidose.HoldCalls
+	(*Abilities)(nil),      // 54: unidose.Abilities
+	(*Resolve)(nil),        // 55: unidose.Resolve
+	(*Signature)(nil),      // 56: unidose.Signature
+	(*Subject)(nil),        // 57: unidose.Subject
+	(*Seat)(nil),           // 58: unidose.Seat
+	(*DocketName)(nil),     // 59: unidose.DocketName
+	(*Consent)(nil),        // 60: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
@@ -4692,50 +4703,51 @@ var file_state_proto_depIdxs = []int32{
 	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
 	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
 	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
-	49, // 23: unidose.EngineState.seating:type_name -> unidose.Seating
-	50, // 24: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	51, // 25: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 26: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 27: unidose.EngineState.ends:type_name -> unidose.Ends
-	52, // 28: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 29: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	53, // 30: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 31: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 32: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 33: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 34: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 35: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 36: unidose.Task.calls:type_name -> unidose.Call
-	54, // 37: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 38: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 39: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 40: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 41: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 42: unidose.Task.resends:type_name -> unidose.Sending
-	55, // 43: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 44: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 45: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	56, // 46: unidose.Task.subject:type_name -> unidose.Subject
-	57, // 47: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 48: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	58, // 49: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	55, // 50: unidose.Overriding.signature:type_name -> unidose.Signature
-	59, // 51: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 52: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 53: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 54: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 55: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 56: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 57: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 58: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 59: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 60: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 61: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	49, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
+	50, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
+	51, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	52, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 27: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 28: unidose.EngineState.ends:type_name -> unidose.Ends
+	53, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 30: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	54, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 32: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 33: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 34: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 35: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 36: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 37: unidose.Task.calls:type_name -> unidose.Call
+	55, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 39: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 40: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 42: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 43: unidose.Task.resends:type_name -> unidose.Sending
+	56, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 46: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	57, // 47: unidose.Task.subject:type_name -> unidose.Subject
+	58, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	59, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	56, // 51: unidose.Overriding.signature:type_name -> unidose.Signature
+	60, // 52: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 53: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 54: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 55: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 56: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 57: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 58: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 59: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 60: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 61: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 62: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

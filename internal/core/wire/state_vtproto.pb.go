@@ -314,6 +314,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if !this.Version.EqualVT(that.Version) {
 		return false
 	}
+	if !this.LeftOut.EqualVT(that.LeftOut) {
+		return false
+	}
 	if len(this.Distrusted) != len(that.Distrusted) {
 		return false
 	}
@@ -1895,6 +1898,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.LeftOut != nil {
+		size, err := m.LeftOut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Version != nil {
 		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
@@ -5475,6 +5490,10 @@ func (m *EngineState) SizeVT() (n int) {
 		l = m.Version.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeftOut != nil {
+		l = m.LeftOut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.Distrusted) > 0 {
 		for _, s := range m.Distrusted {
 			l = len(s)
@@ -8465,6 +8484,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				m.Version = &CellVersion{}
 			}
 			if err := m.Version.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 670:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftOut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeftOut == nil {
+				m.LeftOut = &TenantSet{}
+			}
+			if err := m.LeftOut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -235,7 +235,11 @@ func (w *world) audit(stored func(string, engine.Claim) ([]byte, error), excused
 	}
 	for _, c := range w.cells {
 		evidence.Records = append(evidence.Records, c.records...)
-		if stored != nil && c.missedRecords && uint64(len(c.records)) < c.furthest().LastAdmission() {
+		numbers := uint64(len(c.records))
+		for _, encoded := range c.records {
+			numbers += engine.OverriddenBy(w.decodeRecord(encoded).Id)
+		}
+		if stored != nil && c.missedRecords && numbers < c.furthest().LastAdmission() {
 			evidence.Stored = nil
 		}
 	}

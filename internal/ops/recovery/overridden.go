@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
@@ -61,30 +62,49 @@ func (s *search) findFirsts(acted outside.Action) (firsts []first, err error) {
 	return firsts, nil
 }
 
-// livesOfOverridden is given the lives in their order. Each first that needs a position takes the last one before its
-// override's that is free. If none is, it takes its override's, and the cell gives that the next.
+// livesOfOverridden is given the lives in their order. An override skipped the positions just before its own, so those are
+// free whatever a log that is not read may have. Only a replay that sees every task looks further back, for the ones that clients saw.
 func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
-	var skipped gaps
-	taken := s.cell.FencedAt
+	seesAll := !s.scope.late && len(s.Without) == 0 && s.scope.leftOut() == nil
+	if !seesAll || !s.placeFirsts(lives, true) {
+		s.placeFirsts(lives, false)
+	}
 	for _, life := range lives {
-		own := !life.foreign && !life.leftOwing && life.stay == 0
-		if own && life.position > taken+1 {
-			skipped = append(skipped, gap{taken, life.position - 1})
-		}
-		taken = max(taken, life.position)
-		turn := life
 		for _, first := range life.firsts {
-			if own && !first.placed {
-				if free, found := skipped.takeLast(s.acted); found {
-					first.Position, turn.position = free, free
-				}
-			}
-			turn.overridden = first.Overridden
-			added = append(added, turn)
+			life.overridden, life.position = first.Overridden, cmp.Or(first.Position, life.position)
+			added = append(added, life)
 		}
 	}
 	slices.Reverse(added) // Of two with one position, the one that was overridden first must come first.
 	return added
+}
+
+// placeFirsts gives each first that needs a position the last one before its override's that is free, and reports whether all got one.
+// One that gets none takes its override's, and the cell gives that the next.
+func (s *search) placeFirsts(lives []lifeAt, leaveSkipped bool) (placedAll bool) {
+	var free gaps
+	taken, placedAll := s.cell.FencedAt, true
+	for _, life := range lives {
+		own := !life.foreign && !life.leftOwing && life.stay == 0
+		if own && life.position > taken+1 {
+			free = append(free, gap{taken, life.position - 1})
+		}
+		if taken = max(taken, life.position); !own {
+			continue
+		}
+		next := life.position
+		for i, first := range life.firsts {
+			if skipped := uint64(len(life.firsts) - i); leaveSkipped && next > skipped {
+				free.dropFrom(next - skipped)
+			}
+			if !first.placed {
+				first.Position = free.takeLast(s.acted)
+				placedAll = placedAll && first.Position != 0
+			}
+			next = first.Position
+		}
+	}
+	return placedAll
 }
 
 // A gap has the positions above after, through last.
@@ -93,17 +113,24 @@ type gap struct{ after, last uint64 }
 // gaps are in their order.
 type gaps []gap
 
-// takeLast removes and returns the last position that is not among the used.
-func (g *gaps) takeLast(used map[uint64]bool) (position uint64, found bool) {
-	for len(*g) > 0 {
+// dropFrom removes that position and all later ones.
+func (g *gaps) dropFrom(position uint64) {
+	for len(*g) > 0 && (*g)[len(*g)-1].after+1 >= position {
+		*g = (*g)[:len(*g)-1]
+	}
+	if len(*g) > 0 {
 		latest := &(*g)[len(*g)-1]
-		position = latest.last
-		if latest.last--; latest.last == latest.after {
-			*g = (*g)[:len(*g)-1]
-		}
-		if !used[position] {
-			return position, true
+		latest.last = min(latest.last, position-1)
+	}
+}
+
+// takeLast removes and returns the last position that is not among the used, or zero.
+func (g *gaps) takeLast(used map[uint64]bool) uint64 {
+	for len(*g) > 0 {
+		position := (*g)[len(*g)-1].last
+		if g.dropFrom(position); !used[position] {
+			return position
 		}
 	}
-	return 0, false
+	return 0
 }

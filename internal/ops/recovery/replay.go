@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/once/onceclient"
@@ -95,7 +96,7 @@ func (r Replay) Run(ctx context.Context) error {
 	}
 	isFenced := before.Fenced || r.Waiting == nil // If it is neither, it will say so.
 	if isFenced {
-		if err := r.liftFence(ctx, before.Horizon.GetMark()); err != nil || r.Waiting == nil {
+		if err := r.liftFence(ctx, before.Horizon.GetMark()); err != nil || r.Waiting == nil && before.LeftOut == nil {
 			return err
 		}
 		after, err := r.Cells.Tenancies(ctx, r.Cell)
@@ -124,7 +125,7 @@ func (r Replay) liftFence(ctx context.Context, mark uint64) error {
 		return err
 	}
 	callers := r.knownCallers(known)
-	covered, err := r.scopeOfFence(callers, known.Waiting.GetTenants())
+	covered, err := r.scopeOfFence(callers, waiting.Either(known.Waiting.GetTenants(), known.LeftOut))
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (r Replay) show(ctx context.Context, found *search, lift *wire.Fence) (err 
 			rest = rest[len(page):]
 			return err
 		})
-		if err := cmp.Or(r.send(ctx, lift, ready), making.Wait()); err != nil {
+		if err := cmp.Or(found.send(ctx, lift, ready), making.Wait()); err != nil {
 			return err
 		}
 	}
@@ -208,13 +209,13 @@ func (s *search) nextPage(lives []lifeAt) (page []*wire.Trace, err error) {
 	return page, nil
 }
 
-func (r Replay) send(ctx context.Context, lift *wire.Fence, page []*wire.Trace) error {
+func (s *search) send(ctx context.Context, lift *wire.Fence, page []*wire.Trace) error {
 	if len(page) == 0 {
 		return nil
 	}
 	at := lift.Replay
 	lift.Replay = &wire.Replay{Run: at.Run, Pages: at.Pages + 1, WaitingMark: at.WaitingMark}
-	return r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: at, Traces: page})
+	return s.Cells.Replay(ctx, s.Cell, &wire.ReplayStep{After: at, Traces: page, LeftOut: s.scope.leftOut()})
 }
 
 func (r Replay) retired() []string { return slices.Sorted(maps.Keys(r.Heirs)) }

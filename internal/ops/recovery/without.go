@@ -27,6 +27,14 @@ type scope struct {
 	late bool
 }
 
+// leftOut returns those that will wait once the fence is lifted, or nil.
+func (s *scope) leftOut() *wire.TenantSet {
+	if others := waiting.Not(s.tenants); !s.late && !waiting.IsEmpty(others) {
+		return others
+	}
+	return nil
+}
+
 // unknownCallers follows a label in Despite, by which nobody waits for a log whose callers are unknown.
 const unknownCallers = ":callers"
 
@@ -50,7 +58,7 @@ func (r Replay) addAlsoWaiting(callers waiting.Callers) {
 	}
 }
 
-// scopeOfFence leaves out the tenants that wait already. Theirs is an earlier lost time.
+// scopeOfFence leaves out the tenants that wait already, from an earlier lost time, or that a run which died has left out.
 func (r Replay) scopeOfFence(callers waiting.Callers, already *wire.TenantSet) (scope, error) {
 	neighbours := byLabel(r.onlyNeighbours())
 	for _, label := range r.Without {
@@ -65,8 +73,8 @@ func (r Replay) scopeOfFence(callers waiting.Callers, already *wire.TenantSet) (
 
 // whoWaits is for the act that lifts the fence. A log may have shown a call that no assignment explains.
 func (s *search) whoWaits(callers waiting.Callers) *wire.Waiting {
-	tenants := waiting.Not(s.scope.tenants)
-	if waiting.IsEmpty(tenants) {
+	tenants := s.scope.leftOut()
+	if tenants == nil {
 		return nil
 	}
 	for label, log := range s.outlines {

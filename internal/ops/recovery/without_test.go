@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -276,3 +277,43 @@ func TestDosesKeepTheirPositionsBesideRebuiltRejectionsThoughALogCameLate(t *tes
 		}
 	}
 }
+
+func TestNoPositionIsShownTwiceThoughALogCameLate(t *testing.T) {
+	w, _ := loseOverrides(t)
+	shown := map[uint64]bool{}
+	for _, hospital := range []string{elsewhere, et.Hospital} {
+		for _, id := range []string{"over", "between", "over~o"} {
+			position := taskIn(t, w.Cell, hospital, id).Position
+			if shown[position] {
+				t.Errorf("%s/%s is at position %d, as another order is", hospital, id, position)
+			}
+			shown[position] = true
+		}
+	}
+}
+
+// The log may turn up while a run that lacks it waits for the horizon.
+func TestDosesKeepTheirPositionsThoughARunThatLackedTheirLogWasInterrupted(t *testing.T) {
+	w := newEastWard(t)
+	backup := w.Backup()
+	w.release(et.Hospital, "first", "ann", et.Free)
+	w.release(elsewhere, "second", "ann", et.Free)
+	w.release(et.Hospital, "third", "ann", et.Free)
+	lost := w.Cell
+	w.restore(backup)
+	if err := w.try(withoutEast, func(r *recovery.Replay) { r.Cells = neverLifting{replaying{ward: w}} }); err == nil {
+		t.Fatal("the fence was lifted")
+	}
+	w.unfence(w.withEast)
+	w.wantWaiting(et.Hospital, false)
+	for id, hospital := range map[string]string{"first": et.Hospital, "second": elsewhere, "third": et.Hospital} {
+		if was, now := taskIn(t, lost, hospital, id), taskIn(t, w.Cell, hospital, id); now.Position != was.Position || now.Moves != was.Moves {
+			t.Errorf("it was %v, and is %v", was, now)
+		}
+	}
+	w.wantCounted("ann", 2, 0)
+}
+
+type neverLifting struct{ replaying }
+
+func (neverLifting) Act(context.Context, string, *wire.Act) error { return context.Canceled }

@@ -46,6 +46,13 @@ func NoteReassigned(s *wire.EngineState, before, after []*wire.Instance) {
 	s.FormerCallers = former.List(Not(nil))
 }
 
+// NoteLeftOut comes before a page of a run that does not cover those. If that run dies, they must wait in the next too.
+func NoteLeftOut(s *wire.EngineState, tenants *wire.TenantSet) {
+	if !IsEmpty(tenants) && s.Fence != nil {
+		s.LeftOut = Either(s.LeftOut, sorted(tenants))
+	}
+}
+
 // Begin comes as the cell's fence is lifted, with that mark, and has those wait whom the act names. Whoever waited
 // before goes on waiting, and from the earlier fence: that replay did not cover the earlier lost time.
 func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(tenant string) bool) {
@@ -63,7 +70,7 @@ func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(te
 		}
 	}
 	fence.Testimonies = append(fence.Testimonies, s.Fence.Testimonies...)
-	s.WaitingFence, s.FormerCallers = fence, nil
+	s.WaitingFence, s.FormerCallers, s.LeftOut = fence, nil, nil
 	keep(s, named, tenants, mark)
 }
 
