@@ -33,7 +33,7 @@ A forgotten rejection is new when it is resent. If its override has released a d
 
 - **Its reason** is in no log. The rules are run once with its own line of the formulary, and say it. If they no longer reject it, it is rejected all the same, for the first reason that can be overridden.
 - **Its position** is in no log either. Giving it the next would push its override, and every order after that, out of the position that clients have seen. After the last would put it behind its own override.
-  So the command gives it a turn of its own, at the last position before its override's that the logs skip. There always is one, since it had one, so long as none goes to an order that needs none ([N530](bugs/N530-kept-order-takes-a-free-position.md)). It may have been another forgotten order's.
+  So the command gives it a turn of its own, at the last position before its override's that the logs skip. There always is one, since it had one, so long as none goes to an order that needs none ([N530](bugs/N530-kept-order-takes-a-free-position.md)). It may have been another forgotten order's. A replay that lacks a log [takes one that the override skipped](bugs/N2740-rebuilt-rejection-shares-a-position.md).
 - **Who and why** are lost. They could have gone in the cabinet's request, but that is the outside system's format.
 
 ## A cancellation that names a patient

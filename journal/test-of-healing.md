@@ -57,7 +57,7 @@ If both other disks that have it are then lost, an entry is forgotten with two l
 
 - In the first `heal-losses`, 166 orders were never admitted. Every attempt was answered, but the senders spent their last 50 s on spares too. After the last fault they now go to the holders. The rule and its time are the same.
 - With seed 7, `heal-losses` twice acknowledged nothing for 5 to 7 s. The successor was one of the last three, and its links still had the round trip of 500 ms that serves to aim at a stage.
-  The cell elected a leader over them, and each order then took over 2 s. Those links are now mended as the two are killed, and the rule is the same. No second model has read that change.
+  The cell elected a leader over them, and each order then took over 2 s. Those links are now mended as the two are killed, and the rule is the same. See [the second reading](second-reading.md).
   In that run 159 orders were also left unfinished. The one that was traced had not been sent again, since the senders were starved. Nothing was changed for that, and it did not recur with that seed.
 - `heal-retire` waited for machines that it had yet to start, and `heal-balance` made reads that it left out of its record.
 

@@ -31,7 +31,8 @@ Its route leads to each system's `nobody`, which never has an epoch, so no call 
 - **Moves.** It can't leave or arrive, and its cell's rest can't leave, which would take along a hospital of which the backup has nothing. So `retire` is refused. `balance` sees no load of it.
 - **Cancellations and prescriptions.** It takes none while it waits, so its lost time ends with the cell's, and an order that is dated later is served once the wait is over.
   Until then its rules still see the lost time of before, as they do in any replay.
-- **Positions.** Its replayed orders take their logged positions, which the first replay passed over, and the count of moves from before the jump. A rebuilt rejection's position is a guess among those that the logs skip, and an unread log may have it: see [N2740](bugs/N2740-rebuilt-rejection-shares-a-position.md).
+- **Positions.** Its replayed orders take their logged positions, which the first replay passed over, and the count of moves from before the jump. A rebuilt rejection takes the one that its override skipped for it: see [N2740](bugs/N2740-rebuilt-rejection-shares-a-position.md).
+- **A run that dies.** Whoever it left out waits in the next run too, if only until that run's own late replay: see [N2850](bugs/N2850-interrupted-without-moves-doses.md).
 - **Expiry** goes on, as under a long fence. A forgotten order that owes a bill and has outlived retention refuses the late run until `--whole-since`.
 - **A second restore.** The wait is in the state, so a backup has it. Such a hospital has two lost times, so the cell's replay passes over it, and a late run from the earlier fence follows at once.
   A late run names its wait's mark, so it can never lift a fence that was raised meanwhile.

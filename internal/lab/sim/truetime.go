@@ -25,6 +25,9 @@ const (
 // wrongBeyond is the error of a clock that makes its machine faulty.
 const wrongBeyond = 500 * ms
 
+// longestRequest is more than any client waits for one answer.
+const longestRequest = 10 * time.Minute
+
 // timeWatch holds a cell's time against the true one, which only the simulator knows.
 type timeWatch struct {
 	// unsteady are the replicas whose clocks may go wrong, and wrong those that have.
@@ -38,7 +41,7 @@ type timeWatch struct {
 	misfounded bool
 	// boots are those of the machines whose uptime the cell last knew.
 	boots [replica.Size]uint64
-	// wrongAtGap says that the time was wrong at a tick that reboots had left with under three uptimes to go by.
+	// wrongAtGap says that the time was wrong at a tick that reboots had left with under three uptimes to go by, and has yet to recover.
 	wrongAtGap bool
 	// wrongAt is when the time was last seen to be wrong.
 	wrongAt time.Time
@@ -155,6 +158,7 @@ func (c *cell) noteTicks(through uint64) bool {
 		if isGap {
 			c.noteTimeAtGap(clock, nowMS)
 		}
+		t.wrongAtGap = t.wrongAtGap && (c.mayBeWrong(clock, nowMS) || c.w.clock().Sub(t.wrongAt) < longestRequest)
 		if lastMS != 0 {
 			c.noteGap(tick, time.Duration(max(0, nowMS-lastMS))*ms, time.Duration(clock.UnmeasuredSince(0)-markedMS)*ms)
 		}
@@ -179,11 +183,16 @@ func lacksUptimes(clock celltime.Clock, tick *wire.Entry) bool {
 	return rebooted && known < 3
 }
 
-// noteTimeAtGap follows such a tick. The time without its recent steps counts too, since the cell can't tell if one was undone meanwhile.
+// noteTimeAtGap follows such a tick.
 func (c *cell) noteTimeAtGap(clock celltime.Clock, nowMS int64) {
+	c.time.wrongAtGap = c.time.wrongAtGap || c.time.anyReboot && c.mostWereWrong() && c.mayBeWrong(clock, nowMS)
+}
+
+// mayBeWrong counts the time without its recent steps too, since the cell can't tell if one was undone meanwhile.
+func (c *cell) mayBeWrong(clock celltime.Clock, nowMS int64) bool {
 	isWrong := func(ms int64) bool { return time.UnixMilli(ms).Sub(c.w.clock()).Abs() > wrongBeyond }
 	earliestMS, latestMS := clock.Range(nowMS)
-	c.time.wrongAtGap = c.time.wrongAtGap || c.time.anyReboot && c.mostWereWrong() && (isWrong(earliestMS) || isWrong(latestMS))
+	return isWrong(earliestMS) || isWrong(latestMS)
 }
 
 // noteGap takes a tick that has moved the time on. It is measured if a counter ran through it, and no wrong ones can outvote that.

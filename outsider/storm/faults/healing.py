@@ -76,7 +76,8 @@ class Healing(Family):
         is_caught_up = self._status(new).get("trusted")
         self._machine.kill(*others[:2])
         absence.close()
-        self._network.heal()  # The successor is now needed for each commit, and slow links are no part of this fault.
+        if is_caught_up:  # The cell must serve, and needs the successor for each commit. Slow links are no part of that fault.
+            self._network.heal()
         self._line["excuses"] += ["majority"] * (not is_caught_up)
         with self._outage(others[:2]) if is_caught_up else contextlib.nullcontext():
             time.sleep(HOLD_S)
@@ -141,13 +142,16 @@ class Healing(Family):
         deployment.command("retire", cell)
         deployment.retired[cell] = kept
         time.sleep(3)
+        self._trial("retire", f"hospitals that are left in {cell}", [], [hospital for hospital in HOSPITALS if self._answers_for(cell, hospital)])
         has_left = comes_true(lambda: [home != cell for home in self._homes().values()] == [True] * len(HOSPITALS), HANDED_WITHIN_S)
         self._trial("retire", f"another cell than {cell} answers for each hospital", True, has_left)
 
     def _homes(self) -> dict[str, str]:
         """The ward's hospitals, each with the cell that answers for it."""
-        return {hospital: cell for hospital in HOSPITALS for cell in self._deployment.cells
-                if self._ask(cell, "get", {"hospital": hospital, "order_id": "none"}) == 404}
+        return {hospital: cell for hospital in HOSPITALS for cell in self._deployment.cells if self._answers_for(cell, hospital)}
+
+    def _answers_for(self, cell: str, hospital: str) -> bool:
+        return self._ask(cell, "get", {"hospital": hospital, "order_id": "none"}) == 404
 
     @contextlib.contextmanager
     def _running(self, verb: str, *args: str, folder: str = "") -> Iterator[None]:
