@@ -43,6 +43,14 @@ Its route leads to each system's `nobody`, which never has an epoch, so no call 
 One cell with 6,100 cabinets, on real processes on a starved machine, lost every disk of its replicas and shims with 6,100 orders after its backup. `unfence --without` took 80 s and replayed 6,099.
 The one hospital got 503 while 1,492 orders of the others were served. The late run, given only that log, took 13 s, and the order had its position again. The audit of all 7,810 orders was clean.
 
+## An independent test
+
+An independent model played five restores on real processes, with two cells and four cabinets, and 2,100 to 4,000 orders each through JSON, HL7 and FHIR. Overrides, prescriptions, movements and resends went on throughout.
+They lacked one log, two, or that of the cabinet for the rest. Leaders died between the runs and during the late one. Hospitals moved in the lost time and during the wait, and twice the cell was restored again from a backup of the wait.
+Of 6,199 releases none was doubled, lost, unbilled, uncounted or over a limit, and each kept its position. The only incidents were those of movements from a lost time. Reading found [N2850](bugs/N2850-interrupted-without-moves-doses.md).
+
+Total ordering stays refused. Besides the bill, its orders end in turn, so one that waits in memory would hold up every other hospital's.
+
 ## Wrong guesses
 
 - I first gave late orders new positions and let them show their old ones, as those of a hospital that returns do. The simulator objected in 17 of 100 runs, and it was simpler to be exact.
