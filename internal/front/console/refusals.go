@@ -42,7 +42,7 @@ func (c console) askForRefusals(r *http.Request) map[string]*json.RawMessage {
 		list := new(json.RawMessage)
 		lists[member.Name] = list
 		asking.Go(func() {
-			*list = refusalsAt(ctx, c.identity.Dialing(member.Name), member.URL(), r.Header.Get("Authorization"))
+			*list = refusalsAt(ctx, c.identity.DialingDoor(member.Name), member.URL(), r.Header.Get("Authorization"))
 		})
 	}
 	asking.Wait()

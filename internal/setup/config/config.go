@@ -41,6 +41,7 @@ type Deployment struct {
 	// site's own. Add one if your clients already sign in with a provider. journal/access.md has the
 	// cost: over 100 µs to verify a JWT, and 0.46 µs each time after that.
 	Issuers []Issuer `toml:"issuer"`
+	Doors   Doors    `toml:"doors"`
 	// Sections points to the application's own part of the file, if it has one.
 	Sections any `toml:"-"`
 
@@ -183,7 +184,7 @@ type System struct {
 	//
 	// A standby takes over from a shim that has failed, after about 140 ms if the system can settle
 	// (journal/patience.md). With one, a frozen shim gave a p99 of 172 ms in the worst second
-	// (freeze-shim in docs/performance.md). That page has no figure for a run without one. On one
+	// (journal/performance-of-ecc3a521.md). That page has no figure for a run without one. On one
 	// machine there is none by default, since it would be lost with the first. The command init gives one
 	// wherever hosts in two zones run shims: see journal/distant-zones.md.
 	Shims []Shim `toml:"shim"`
