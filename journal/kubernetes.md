@@ -26,7 +26,7 @@ It must outlive a pod, and must never be cloned or restored with the disk.
 | `hostPath` under `/run` | The folder is root's, so a container would have to run as root to give it away. |
 | **`hostPath` of `/dev/shm`** | Anyone may write there, and it ends with the boot. The pod sees the host's other files there, as far as their modes allow. A `subPath` would hide those, but its mode is up to the kubelet, which we could not run. |
 
-Any `hostPath` needs the `privileged` standard. In all else the pods meet `restricted`.
+Any `hostPath` needs the `privileged` standard, which the manifests set on the namespace. An independent model found that they would do so to `kube-system` too (N2912), so `default` and `kube-…` are refused.
 
 **A marker on the host is not enough.** With a network disk, the scheduler may put the next pod on any host of the zone, where it has no marker.
 So each replica has an *anchor*, an idle pod that must be on the replica's host. The replica must in turn be beside a pod with a label that both have. With no anchor it matches only itself, and Kubernetes then lets it go anywhere.
@@ -36,7 +36,7 @@ So each replica has an *anchor*, an idle pod that must be on the replica's host.
 - If both are deleted, or the host reboots, the replica is a suspect, as on any machine.
 
 **What failed.** In the first test of a drain the replica stayed pending for the two minutes that the test waits. Its anchor had still been terminating when it was first tried, and, as we read it, the scheduler does not try a pod again when one that it has affinity to is deleted.
-The anchor now has no grace period.
+The anchor now has no grace period, and the test passes.
 
 **Zones with no names** were our first idea: affinity would keep a zone's pods together, and apart from the others'. But Kubernetes counts only pods that match *all* of a pod's required terms, so that can't be had beside the anchor. We did not try it. `--zones` names them.
 
@@ -59,10 +59,14 @@ A running pod sees only the paths that its volume listed when it started. So the
 
 A spare is ready only while it holds a name. So `minAvailable: 4`, over a cell's replicas and spares together, counts the names that serve, whichever machines have them.
 
+## A system on loopback
+
+That model also asked for `--outside` on loopback to be refused, since in a pod that is the pod itself (N2913). It only gets a warning: a tunnel in a sidecar is reached just so, and otherwise no call arrives anywhere.
+
 ## The tests
 
 `TestTheCommandsOfTheManifestsFoundACellOnceAndOutliveAZoneAndAPod` needs no Kubernetes, and takes about 20 s. `TestOnAControlPlane` runs etcd, the API server, the scheduler and the controller manager, with two hosts in each zone, and plays their kubelets.
-It taints a3's host before it deletes that pod, so that only the anchor brings it back. It took over two minutes on a busy machine, so it runs only as `.ci/run kubernetes`.
+It taints a3's host before it deletes that pod, so that only the anchor brings it back. It took 192 s on a busy machine, so it runs only as `.ci/run kubernetes`.
 In both, each pod is a process of user 65532 in an empty root, with its Secret as read-only symbolic links.
 
 The real API server found one fault: after a plain `kubectl apply`, one with `--server-side` was refused, since a claim's template left out its defaults.
