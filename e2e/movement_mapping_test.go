@@ -14,7 +14,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-func TestAMappingWithNoKindServesOrdersAndItsMovementsAreRefusedUntilItIsMended(t *testing.T) {
+func TestAMappingWithNoKindServesOrdersAndIsSentNoMovementUntilItIsMended(t *testing.T) {
 	bills := make(chan string, 9)
 	vendor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -37,15 +37,16 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 		*billing = config.System{Name: "billing", Shims: billing.Shims, Address: vendor.Listener.Addr().String(), Protocol: config.ProtocolREST, Mapping: mapping}
 	})
 	wantAnswer(t, c.caller.place("a1", newOrder("o1", "ann", "d0001", 1)), http.StatusOK, "dispensed")
-	back := newOrder("r1", "ann", "d0001", 1)
-	wantAnswer(t, c.report("a2", "returned", back, "o1"), http.StatusUnprocessableEntity, "unserved", "billing does not send {kind}")
+	untold := newOrder("r1", "ann", "d0001", 1)
+	wantAnswer(t, c.report("a2", "returned", untold, "o1"), http.StatusOK, "came_off", `"raised":["billing_not_told"]`)
 	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
 
 	mapWith(`, kind = "{kind}"`)
 	must(t, c.Kill("shim-billing"))
 	c.restart("shim-billing")
 	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
-	wantAnswer(t, c.report("a5", "returned", back, "o1"), http.StatusOK, "recorded", "came_off")
+	wantAnswer(t, c.report("a5", "returned", untold, "o1"), http.StatusOK, "billing_not_told")
+	wantAnswer(t, c.report("a5", "returned", newOrder("r2", "ann", "d0001", 1), "o2"), http.StatusOK, "recorded", "came_off")
 	var got string
 	for len(bills) > 0 {
 		got += strings.TrimSpace(<-bills)

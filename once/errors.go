@@ -29,7 +29,7 @@ var (
 	ErrTooOld, ErrTooNew = service.ErrTooOld, service.ErrTooNew
 	// ErrNotDue and ErrExpired refuse a new request for its [Plan.Valid].
 	ErrNotDue, ErrExpired = service.ErrNotDue, service.ErrExpired
-	// ErrUnserved refuses a new request of a tenant that no instance of some outside system serves, or a fact that a mapping can't mark.
+	// ErrUnserved refuses a new request of a tenant that no instance of some outside system serves.
 	ErrUnserved = service.ErrUnserved
 	// ErrTooLate refuses to cancel a task that has taken effect.
 	ErrTooLate = service.ErrTooLate

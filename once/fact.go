@@ -23,6 +23,9 @@ func IsFact(id string) bool { return callid.IsFact(id) }
 // Fact says that the request tells of something that has happened, and so comes by [Server.Report]. Its task has its
 // position from its admission on, never fails, and can't be cancelled. No date is too old for it. See [App.Receive].
 //
+// A call is left out if its system's mapping would not send the field that is tagged once:"fact". That raises
+// the incident CALL_not_told. So the rules must Start such a call, and not wait for its reply.
+//
 // It may name another task, for App.Receive. If it supersedes that, its admission cancels it as [Server.Cancel] would.
 func (p *Plan) Fact(names string, supersedes bool) {
 	p.plan.Fact, p.plan.Names, p.plan.Supersedes = true, names, supersedes

@@ -52,23 +52,20 @@ func (s *Server[R]) List(ctx context.Context, grant Grant, q ListQuery) (*List[R
 	return list, nil
 }
 
-// A Scan asks for all of a tenant's tasks and facts that were admitted from one time and before another. A zero time is no bound.
+// A Scan asks for a tenant's tasks and facts that were admitted before a time. A zero time is no bound.
 type Scan struct {
-	Tenant   string
-	From, To time.Time
+	Tenant string
+	To     time.Time
 	// What is the trail's name for the read.
 	What string
 }
 
-// Scan is for a report that is made from many records. It gives visit each of them once, the latest admitted first. It
-// then asks which of them the client will be shown, and puts those in the trail. After an error none may be shown.
-func (s *Server[R]) Scan(ctx context.Context, grant Grant, q Scan, visit func(*Record[R]), shown func() []About) error {
-	err := s.host.Service.Scan(ctx, grant, q.Tenant, q.From, q.To, func(kept *record.Record) error {
+// Scan is for a report that is made from many records. It gives visit each of them once, the latest admitted first, while
+// that wants more. It then asks which of them the client will be shown, and puts those in the trail. After an error none may be shown.
+func (s *Server[R]) Scan(ctx context.Context, grant Grant, q Scan, visit func(*Record[R]) (more bool), shown func() []About) error {
+	err := s.host.Service.Scan(ctx, grant, q.Tenant, q.To, func(kept *record.Record) (bool, error) {
 		typed, err := s.typed(kept, nil)
-		if err == nil {
-			visit(typed)
-		}
-		return err
+		return err == nil && visit(typed), err
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err erro
 	}
 
 	// c. Is it far enough from the other doses?
-	gap := seconds(terms.GetEveryS() - terms.GetEarlyS())
+	gap := c.gap()
 	if near := c.dosesNear(t.AdmittedAt(), gap); len(near) > 0 && !passed && !t.WaivesUpTo(tooSoon, int64(len(near))) {
 		return c, rejectUntil(t, slices.MaxFunc(near, time.Time.Compare).Add(gap))
 	}
@@ -73,22 +73,25 @@ func dosesIn(course once.Tallied[stored.Course]) int64 {
 	return course.Tally.Doses + int64(len(course.Amended))
 }
 
-// A course keeps the times of its latest few doses, and within a bound of all that may have overtaken an order.
+// gap is the least time between two doses.
+func (c course) gap() time.Duration { return seconds(c.Terms.GetTerms().GetEveryS()) - c.early() }
+
+// A course keeps the times of its latest few doses, and within a bound of all that an order may be near, whichever of them come off.
 const fewDoses, mostDoses, overtakingMS = 4, 256, 120_000
 
 // withDose returns those times.
-func withDose(latestMS []int64, admittedMS int64) []int64 {
+func withDose(latestMS []int64, admittedMS, gapMS int64) []int64 {
 	place, _ := slices.BinarySearch(latestMS, admittedMS)
 	latestMS = slices.Insert(latestMS, place, admittedMS)
-	for len(latestMS) > mostDoses || len(latestMS) > fewDoses && latestMS[1] < admittedMS-overtakingMS {
+	for len(latestMS) > mostDoses || len(latestMS) > fewDoses && latestMS[1] < admittedMS-gapMS-overtakingMS {
 		latestMS = latestMS[1:]
 	}
 	return latestMS
 }
 
-func addToCourse(tally *stored.Course, at time.Time) {
-	tally.Doses++
-	tally.LatestMs = withDose(tally.LatestMs, at.UnixMilli())
+func (c course) add(at time.Time) {
+	c.Tally.Doses++
+	c.Tally.LatestMs = withDose(c.Tally.LatestMs, at.UnixMilli(), c.gap().Milliseconds())
 }
 
 // removeFromCourse keeps the oldest time for as long as it stands for earlier doses too.
@@ -132,7 +135,7 @@ func (c *course) count(t *once.Task, o *order) {
 		return
 	}
 	tally := c.Tally
-	addToCourse(tally, t.AdmittedAt())
+	c.add(t.AdmittedAt())
 	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
 		tally.Accepted = append(tally.Accepted, other)
 	}

@@ -100,45 +100,101 @@ func (c *ledgerCursor) pass(line *LedgerLine) {
 	}
 }
 
-// Ledger reads all the hospital's records of that time, and keeps no more than two pages of them.
+// A ledgerDraft is a page that is being made.
+type ledgerDraft struct {
+	LedgerQuery
+	// A zero time is no bound.
+	from, to time.Time
+	cursor   ledgerCursor
+	// lines has no more than two pages. unseen has those outside its time that may come among or before them.
+	lines, unseen []LedgerLine
+	edge          *ledgerEdge
+}
+
+// Ledger reads all the hospital's records of that time, and back to the last release of each bin on the page.
 func (s Service) Ledger(ctx context.Context, grant once.Grant, q LedgerQuery) (*Ledger, error) {
-	scan, cursor, err := q.scan()
+	d, err := q.draft()
 	if err = cmp.Or(s.MayRead(grant, q.Hospital), err); err != nil {
 		return nil, err
 	}
-	limit, lines := cmp.Or(q.Limit, once.DefaultListed), []LedgerLine{}
-	trim := func() {
-		slices.SortFunc(lines, func(a, b LedgerLine) int { return a.place().compare(b.place()) })
-		lines = lines[:min(len(lines), limit+1)]
+	scan := once.Scan{Tenant: q.Hospital, What: "ledger"}
+	if !d.to.IsZero() {
+		scan.To = d.to.Add(overlap)
 	}
-	page := &Ledger{}
-	err = s.Scan(ctx, grant, scan, func(r *once.Record[order]) {
-		if line, isLine := q.lineOf(r); isLine && line.place().compare(cursor.ledgerPlace) > 0 {
-			if lines = append(lines, line); len(lines) > 2*limit {
-				trim()
-			}
+	var page *Ledger
+	err = s.Scan(ctx, grant, scan, func(r *once.Record[order]) bool {
+		if line, isLine := q.lineOf(r); isLine {
+			d.add(line)
 		}
+		return d.reaches(r.AdmittedAt)
 	}, func() (shown []once.About) {
-		trim()
-		page.Lines = lines[:min(len(lines), limit)]
-		for i := range page.Lines {
-			cursor.pass(&page.Lines[i])
-			shown = append(shown, once.About{Subject: lines[i].Patient, ID: lines[i].OrderID})
+		page = d.page()
+		for _, line := range page.Lines {
+			shown = append(shown, once.About{Subject: line.Patient, ID: line.OrderID})
 		}
 		return shown
 	})
 	if err != nil {
 		return nil, err
 	}
-	if len(lines) > limit {
-		encoded, _ := json.Marshal(cursor) // It has only texts and numbers.
-		page.Next = base64.RawURLEncoding.EncodeToString(encoded)
-	}
 	return page, nil
 }
 
-func (q LedgerQuery) scan() (scan once.Scan, cursor ledgerCursor, err error) {
-	scan = once.Scan{Tenant: q.Hospital, What: "ledger"}
+// add is given the latest admitted first.
+func (d *ledgerDraft) add(line LedgerLine) {
+	isEarly := line.AdmittedAt.Before(d.from)
+	switch {
+	case isEarly && !d.edgeOfPage().takes(&line), line.place().compare(d.cursor.ledgerPlace) <= 0:
+	case isEarly, !d.to.IsZero() && !line.AdmittedAt.Before(d.to):
+		d.unseen = append(d.unseen, line)
+	default:
+		if d.lines = append(d.lines, line); len(d.lines) > 2*d.Limit {
+			d.trim()
+		}
+	}
+}
+
+func (d *ledgerDraft) reaches(at time.Time) bool {
+	return !at.Before(d.from) || d.edgeOfPage().reaches(at)
+}
+
+// edgeOfPage is for when all the lines of its time have come.
+func (d *ledgerDraft) edgeOfPage() *ledgerEdge {
+	if d.edge == nil {
+		lines, hasMore := d.trim()
+		d.edge = edgeOf(lines, hasMore, d.from)
+	}
+	return d.edge
+}
+
+func byPlace(a, b LedgerLine) int { return a.place().compare(b.place()) }
+
+func (d *ledgerDraft) trim() (page []LedgerLine, hasMore bool) {
+	slices.SortFunc(d.lines, byPlace)
+	d.lines = d.lines[:min(len(d.lines), d.Limit+1)]
+	return d.lines[:min(len(d.lines), d.Limit)], len(d.lines) > d.Limit
+}
+
+func (d *ledgerDraft) page() *Ledger {
+	lines, hasMore := d.trim()
+	slices.SortFunc(d.unseen, byPlace)
+	for i := range lines {
+		for ; len(d.unseen) > 0 && byPlace(d.unseen[0], lines[i]) < 0; d.unseen = d.unseen[1:] {
+			d.cursor.pass(&d.unseen[0])
+		}
+		d.cursor.pass(&lines[i])
+	}
+	page := &Ledger{Lines: lines}
+	if hasMore {
+		encoded, _ := json.Marshal(d.cursor) // It has only texts and numbers.
+		page.Next = base64.RawURLEncoding.EncodeToString(encoded)
+	}
+	return page
+}
+
+func (q LedgerQuery) draft() (d *ledgerDraft, err error) {
+	d = &ledgerDraft{LedgerQuery: q, lines: []LedgerLine{}}
+	d.Limit = cmp.Or(q.Limit, once.DefaultListed)
 	bound := func(field, text string) time.Time {
 		if text == "" {
 			return time.Time{}
@@ -147,14 +203,14 @@ func (q LedgerQuery) scan() (scan once.Scan, cursor ledgerCursor, err error) {
 		err = cmp.Or(err, problem)
 		return time.Unix(0, at.GetNs())
 	}
-	scan.From, scan.To = bound("from", q.From), bound("to", q.To)
+	d.from, d.to = bound("from", q.From), bound("to", q.To)
 	if q.Limit < 0 || q.Limit > once.MaxListed {
 		err = &once.FieldError{Field: "limit", Problem: fmt.Sprintf("must be from 1 to %d", once.MaxListed)}
 	}
-	if encoded, problem := base64.RawURLEncoding.DecodeString(q.After); q.After != "" && (problem != nil || json.Unmarshal(encoded, &cursor) != nil) {
+	if encoded, problem := base64.RawURLEncoding.DecodeString(q.After); q.After != "" && (problem != nil || json.Unmarshal(encoded, &d.cursor) != nil) {
 		err = &once.FieldError{Field: "after", Problem: "must be the next of an earlier page"}
 	}
-	return scan, cursor, cmp.Or(err, once.CheckName("cabinet", cmp.Or(q.Cabinet, "any")), once.CheckName("drug", cmp.Or(q.Drug, "any")))
+	return d, cmp.Or(err, once.CheckName("cabinet", cmp.Or(q.Cabinet, "any")), once.CheckName("drug", cmp.Or(q.Drug, "any")))
 }
 
 // lineOf copies its texts, which point into a whole page of records.

@@ -1,6 +1,9 @@
 package pharmacy
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTheLedgerMarksOnlyWhatItsMovementsDoNotExplain(t *testing.T) {
 	release := func(remaining int64) LedgerLine {
@@ -30,6 +33,47 @@ func TestTheLedgerMarksOnlyWhatItsMovementsDoNotExplain(t *testing.T) {
 		}
 		if got := lines[len(lines)-1].Skip; got != c.skip {
 			t.Errorf("%s: it skips %d, want %d", name, got, c.skip)
+		}
+	}
+}
+
+func TestALinesSkipDoesNotDependOnTheTimeThatIsAskedFor(t *testing.T) {
+	start := time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
+	// These are in order of admission, and the fifth has overtaken the fourth.
+	var all []LedgerLine
+	for _, l := range []struct {
+		second, position, remaining int64
+		drug                        string
+	}{{0, 1, 101, "a"}, {1000, 2, 100, "a"}, {2000, 3, 0, "a"}, {3000, 5, 93, "a"}, {3001, 4, 94, "a"}, {4000, 6, 50, "b"}, {5000, 7, 0, "a"}, {6000, 8, 85, "a"}, {7000, 9, 48, "b"}} {
+		line := LedgerLine{Drug: l.drug, Kind: Released, Quantity: 1, Position: uint64(l.position), AdmittedAt: start.Add(seconds(l.second)), Remaining: &l.remaining}
+		if l.remaining == 0 {
+			line.Kind, line.Effect, line.Quantity, line.Remaining = Taken, NewDose, 3, nil
+		}
+		all = append(all, line)
+	}
+	skips := map[uint64]int64{4: 2, 8: 4, 9: 1}
+	for from := range all {
+		for to := from + 1; to <= len(all); to++ {
+			for _, limit := range []int{1, 2, 9} {
+				q, shown := LedgerQuery{From: textOf(all[from].AdmittedAt), To: textOf(all[to-1].AdmittedAt.Add(time.Millisecond)), Limit: limit}, 0
+				for more := true; more; more = q.After != "" {
+					d, _ := q.draft()
+					for i, wanted := len(all)-1, true; i >= 0 && wanted; i-- {
+						d.add(all[i])
+						wanted = d.reaches(all[i].AdmittedAt)
+					}
+					page := d.page()
+					for _, line := range page.Lines {
+						if shown++; line.Skip != skips[line.Position] {
+							t.Errorf("%+v: position %d skips %d", q, line.Position, line.Skip)
+						}
+					}
+					q.After = page.Next
+				}
+				if shown != to-from {
+					t.Errorf("%+v shows %d lines", q, shown)
+				}
+			}
 		}
 	}
 }

@@ -73,18 +73,19 @@ func receive(o *order, arrival once.Arrival[order]) {
 	m := o.asMovement()
 	m.MayRepeat = arrival.MayRepeat
 	if named := arrival.Named; named != nil {
-		m.Prescriptions = []string{named.prescription}
+		m.Prescriptions, m.Patients = []string{named.prescription}, []string{named.patient}
 		if removal := named.asMovement(); removal.Kind == Taken && m.Kind != Taken {
 			m.RemovalsOrderId, m.Prescriptions = removal.OrderId, append(m.Prescriptions, removal.Prescriptions...)
+			m.Patients = append(m.Patients, removal.Patients...)
 		}
 	}
 	o.movement = encodeMovement(m.Movement)
 }
 
-// course is the prescription that a removal counts under. If it gives an order's id for that too, it is that order's.
+// course is the prescription that a removal counts under. If it gives an order's id for that too, it is any that the order has.
 func (m movement) course() string {
-	if m.prescription != "" && m.prescription == m.OrderId && len(m.Prescriptions) > 0 {
-		return m.Prescriptions[0]
+	if m.prescription != "" && m.prescription == once.SendersID(m.OrderId) && len(m.Prescriptions) > 0 {
+		return cmp.Or(m.Prescriptions[0], m.prescription)
 	}
 	return m.prescription
 }
@@ -95,9 +96,12 @@ func (m movement) plan(p *once.Plan) {
 	p.Dated(time.Unix(0, m.orderedAtNS))
 	chart.Claim(p, m.patient, m.chartedDrug())
 	register.InOrder(p, binLane(m.cabinet, m.drug))
-	courses := m.Prescriptions
+	courses, patients := m.Prescriptions, m.Patients
 	if m.Kind == Taken {
-		courses = []string{m.course()}
+		courses, patients = []string{m.course()}, nil
+	}
+	for _, id := range patients {
+		chart.Claim(p, id, m.chartedDrug())
 	}
 	for _, id := range courses {
 		if id != "" {
@@ -234,7 +238,8 @@ func (m movement) misfitTo(t *once.Task, named *pastDose) string {
 	switch {
 	case named == nil:
 		return unknownDose
-	case named.chartedDrug() != m.chartedDrug(), named.patient != m.patient && !slices.Contains(t.Subject().Linked, named.patient):
+	case named.chartedDrug() != m.chartedDrug(),
+		named.patient != m.patient && !(slices.Contains(t.Subject().Linked, named.patient) && slices.Contains(m.Patients, named.patient)):
 		return otherDose
 	case m.Kind != Taken && m.quantity > named.quantity-named.account.Off:
 		return overdrawnDose
@@ -249,28 +254,28 @@ func (m movement) isVeryDose(named *pastDose) bool {
 
 func (m movement) addDose(t *once.Task) error {
 	chart.AddAt(t, m.patient, m.chartedDrug(), m.happenedAt(), m.dose())
-	return changeCourse(t, m.course(), func(tally *stored.Course) { addToCourse(tally, m.happenedAt()) })
+	return changeCourse(t, m.course(), func(c course) { c.add(m.happenedAt()) })
 }
 
-// takeOff dates its line as the dose's, so the two count for just as long.
+// takeOff gives its line the dose's date and patient, so the two count for just as long, and no unlink parts them.
 func (m movement) takeOff(t *once.Task, named *pastDose) error {
-	chart.AddAt(t, m.patient, m.chartedDrug(), named.at, dose{quantity: -m.quantity, of: named.id})
+	chart.AddAt(t, named.patient, m.chartedDrug(), named.at, dose{quantity: -m.quantity, of: named.id})
 	named.account.Off += m.quantity
 	if named.save(t); named.account.Off < named.quantity || !slices.Contains(m.Prescriptions, named.prescription) {
 		return nil
 	}
-	return changeCourse(t, named.prescription, func(tally *stored.Course) { removeFromCourse(tally, named.at) })
+	return changeCourse(t, named.prescription, func(c course) { removeFromCourse(c.Tally, named.at) })
 }
 
 // changeCourse does nothing if there is no prescription.
-func changeCourse(t *once.Task, id string, change func(*stored.Course)) error {
+func changeCourse(t *once.Task, id string, change func(course)) error {
 	if id == "" {
 		return nil
 	}
 	terms, termsErr := prescriptions.Terms(t, id)
 	kept, err := prescriptions.Tally(t, id)
 	if err = cmp.Or(termsErr, err); err == nil {
-		change(kept.Tally)
+		change(course{terms, kept})
 		prescriptions.SetTally(t, id, terms, kept.Tally)
 	}
 	return err

@@ -76,6 +76,11 @@ func (m Movement) Request() (Request, error) {
 	if err = cmp.Or(once.CheckName("movement", m.ID), m.check(), err); err != nil {
 		return order{}, err
 	}
+	if m.Prescription == m.OrderID { // Only a sender's own id can be a prescription's.
+		if m.Prescription = once.SendersID(m.OrderID); once.IsFact(m.OrderID) {
+			m.Prescription = ""
+		}
+	}
 	request, err := Order{
 		Hospital: m.Hospital, OrderID: m.ID, Patient: m.Patient, Cabinet: m.Cabinet, Drug: m.Drug, Quantity: m.Quantity,
 		OrderedAt: at.Text, Prescription: m.Prescription, By: m.By,

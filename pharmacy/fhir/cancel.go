@@ -56,7 +56,7 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	}
 	cancellation, err := d.withdraw(r, grant, withdrawal)
 	switch {
-	case errors.Is(err, pharmacy.ErrNothingHeld):
+	case errors.Is(err, pharmacy.ErrNothingHeld), errors.Is(err, resend.ErrUndatedHold):
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
 	case errors.Is(err, once.ErrNotFound):
 		return withdrawal.ifUnknown

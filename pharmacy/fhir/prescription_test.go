@@ -8,6 +8,7 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -200,4 +201,13 @@ func TestAWithdrawalReachesAPrescriptionWhereThereIsNoProfile(t *testing.T) {
 	wantStatus("o_2", "")
 	c.wantCreate(revision("stopped", "33", "o_1", "o_2"), http.StatusOK, "no_order")
 	wantStatus("o_2", "stopped")
+}
+
+func TestAnUndatedHoldIsNotAcknowledgedForACancelledID(t *testing.T) {
+	c := newWard(t)
+	c.wantCreate(revision("active", "31"), http.StatusCreated, "")
+	c.tables.Profile = false
+	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "o_1", Why: "at another door"}}})
+	c.wantCreate(revision("on-hold", "32", lastUpdated+",", ""), http.StatusUnprocessableEntity, "has a date")
+	c.wantCreate(revision("on-hold", "32"), http.StatusOK, `"on-hold"`)
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
@@ -59,9 +58,6 @@ func (r *reading) readNumbersOf(m *pharmacy.Movement) {
 	r.order.OrderID = m.ID
 	if m.Kind == pharmacy.Taken {
 		m.Prescription = cmp.Or(r.first(parent).text(), m.OrderID)
-	}
-	if once.IsFact(m.Prescription) {
-		m.Prescription = ""
 	}
 	if zpm, _ := r.scope.Find("ZPM"); m.ID == "" && m.Kind != "" {
 		m.ID = intake.NameFor(zpm.Without(), r.first("RQD-2").text(), r.first("RQD-5").text(), r.first("PV1-3").text(), m.Patient, m.OrderID, m.At)

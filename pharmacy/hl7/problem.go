@@ -74,6 +74,7 @@ var serviceProblems = map[error]problem{
 	once.ErrUnsure:          {condition: otherError, reason: "unavailable", again: true},
 	once.ErrForbidden:       {condition: otherError, reason: "forbidden"},
 	once.ErrTaken:           {condition: duplicateKey, reason: "taken"},
+	resend.ErrUndatedHold:   {condition: missingField, reason: "malformed"},
 	pharmacy.ErrNothingHeld: {condition: unknownValue, reason: "unsupported"},
 	pharmacy.ErrForgotten:   {condition: otherError, reason: "too_old"},
 	resend.ErrKeyChanged:    {condition: otherError, reason: cannotTell},

@@ -23,6 +23,8 @@ type Prescriber interface {
 var (
 	// ErrIsAnOrder refuses a resumption or a prescription for one dose, unless its message is the resend of that order.
 	ErrIsAnOrder = errors.New("its id is that of an order, which can be neither resumed nor prescribed anew")
+	// ErrUndatedHold answers a hold whose id has only a cancellation. That does not keep a prescription from having the id.
+	ErrUndatedHold = errors.New("no order has that id, and a prescription is held only by a message that has a date; nothing was stopped")
 	// ErrStillHeld answers a resumption that can never take effect.
 	ErrStillHeld = errors.New("the prescription is still held, since its hold has the same time as this message: date each change later than the last")
 )
@@ -127,6 +129,14 @@ func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy
 	if status != nil && status.UnlessOrdered {
 		return withdrawOrderFirst(ctx, desk, grant, w, *status, wait)
 	}
+	withdrawn, err := withdraw(ctx, desk, grant, w, status, wait)
+	if withdrawn.Unknown && w.Holds && status == nil {
+		return Withdrawn{}, ErrUndatedHold
+	}
+	return withdrawn, err
+}
+
+func withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status *pharmacy.Change, wait time.Duration) (Withdrawn, error) {
 	if status != nil {
 		switch p, err := desk.Change(ctx, grant, *status, wait); {
 		case err != nil:
@@ -153,7 +163,7 @@ func isRefusedForNoOrder(err error) bool {
 
 // withdrawOrderFirst cancels an order. If the id has none, it holds or stops this patient's prescription that has it.
 func withdrawOrderFirst(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status pharmacy.Change, wait time.Duration) (Withdrawn, error) {
-	order, refusal := Withdraw(ctx, desk, grant, w, nil, wait)
+	order, refusal := withdraw(ctx, desk, grant, w, nil, wait)
 	if !order.Unknown && !isRefusedForNoOrder(refusal) {
 		return order, refusal
 	}

@@ -34,7 +34,9 @@ type Movement struct {
 	// Those that the dose which it names may have counted under.
 	Prescriptions []string `protobuf:"bytes,5,rep,name=prescriptions,proto3" json:"prescriptions,omitempty"`
 	// See once.Arrival.
-	MayRepeat     bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// The ids under which the dose that it names may be charted.
+	Patients      []string `protobuf:"bytes,660,rep,name=patients,proto3" json:"patients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Movement) GetMayRepeat() bool {
 	return false
 }
 
+func (x *Movement) GetPatients() []string {
+	if x != nil {
+		return x.Patients
+	}
+	return nil
+}
+
 // Account is what movements have said of one dose.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -179,7 +188,7 @@ var File_movement_proto protoreflect.FileDescriptor
 
 const file_movement_proto_rawDesc = "" +
 	"\n" +
-	"\x0emovement.proto\x12\bpharmacy\"\xc4\x01\n" +
+	"\x0emovement.proto\x12\bpharmacy\"\xe1\x01\n" +
 	"\bMovement\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12\x19\n" +
@@ -187,7 +196,8 @@ const file_movement_proto_rawDesc = "" +
 	"\x11removals_order_id\x18\x04 \x01(\tR\x0fremovalsOrderId\x12$\n" +
 	"\rprescriptions\x18\x05 \x03(\tR\rprescriptions\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\x06 \x01(\bR\tmayRepeat\"X\n" +
+	"may_repeat\x18\x06 \x01(\bR\tmayRepeat\x12\x1b\n" +
+	"\bpatients\x18\x94\x05 \x03(\tR\bpatients\"X\n" +
 	"\aAccount\x12\x1f\n" +
 	"\vadmitted_ms\x18\x01 \x01(\x03R\n" +
 	"admittedMs\x12\x10\n" +

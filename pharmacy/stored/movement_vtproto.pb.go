@@ -44,6 +44,17 @@ func (m *Movement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Patients) > 0 {
+		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Patients[iNdEx])
+			copy(dAtA[i:], m.Patients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patients[iNdEx])))
+			i--
+			dAtA[i] = 0x29
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.MayRepeat {
 		i--
 		if m.MayRepeat {
@@ -172,6 +183,12 @@ func (m *Movement) SizeVT() (n int) {
 	}
 	if m.MayRepeat {
 		n += 2
+	}
+	if len(m.Patients) > 0 {
+		for _, s := range m.Patients {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -425,6 +442,42 @@ func (m *Movement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Patients = append(m.Patients, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

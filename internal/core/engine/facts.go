@@ -90,9 +90,13 @@ func (t liveTask) Raise(kind string) {
 	if t.awaitDate(); t.canFail() {
 		t.Misused("the rules raised an incident while their task could still fail")
 	}
-	if !t.beginStep() {
-		return
+	if t.beginStep() {
+		t.raise(kind)
+		t.endStep()
 	}
+}
+
+func (t liveTask) raise(kind string) {
 	if !slices.Contains(t.rare().Raised, kind) {
 		kind = strings.Clone(kind)
 		t.ownRare().Raised = append(t.rare().Raised, kind)
@@ -100,7 +104,25 @@ func (t liveTask) Raise(kind string) {
 		id := t.call(0).attemptID()
 		t.engine.raise(&wire.Incident{Id: id + "/" + kind, Kind: kind, Call: id, Request: bytes.Clone(t.request()), AdmittedMs: t.AdmittedMs, Raised: true})
 	}
-	t.endStep()
+}
+
+// notTold follows a call's name, in the incident of a fact that has left it out.
+const notTold = "_not_told"
+
+// leaveOutIfMisleading is for a call that could be bound now, so it goes by the very shim that would word it.
+// A system that can't be told that the call is a fact's would take it for another task's.
+func (c call) leaveOutIfMisleading() (leftOut bool) {
+	if c.instance().Abilities.GetUnsentMark() == "" || !callid.IsFact(c.task.id()) {
+		return false
+	}
+	c.drop()
+	c.task.engine.pass.made &^= 1 << c.spec.index
+	c.task.raise(c.spec.Name + notTold)
+	return true
+}
+
+func (c call) wasLeftOut() bool {
+	return c.Stage == wire.Call_DROPPED && slices.Contains(c.task.rare().Raised, c.spec.Name+notTold)
 }
 
 // isOfLostFact reports whether an attempt was made for a fact that a restore has lost. The cell may hold its resend.

@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
@@ -208,25 +211,116 @@ func prescribedTwice(t *testing.T, c *et.Cell) pharmacy.Order {
 	return prescribed(c, "o1", 2)
 }
 
-func TestANewMovementIsRefusedWhileASystemCannotBeToldItsKind(t *testing.T) {
+func TestASystemThatCannotBeToldAMovementsKindIsNotCalledForIt(t *testing.T) {
 	c := et.New(t)
-	earlier, later := movementOf(c, "t1", pharmacy.Taken, 1, ""), movementOf(c, "t2", pharmacy.Taken, 1, "")
-	wantMoved(t, c, earlier, et.Free, "new_dose")
+	openWithNoKind := func(system string) {
+		number := c.Epoch(system).Number + 1
+		c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+			System: system, Number: number, Nonce: number, Abilities: &wire.Abilities{UnsentMark: "kind"},
+		}}})
+		c.PassChallenge(system)
+	}
 	c.Close("register")
-	number := c.Epoch("register").Number + 1
-	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: "register", Number: number, Nonce: number, Abilities: &wire.Abilities{UnsentMark: "kind"},
-	}}})
-	if refusal := offerMovement(t, c, later); refusal != engine.Unserved {
-		t.Errorf("a new one met refusal %d", refusal)
+	c.Close("billing")
+	for _, id := range []string{"t1", "t2"} { // These come before the shims have said what they can send.
+		offerMovement(t, c, movementOf(c, id, pharmacy.Taken, 1, ""))
+		answerOnlyVote(c, "formulary", id+"~m", dearer)
 	}
-	if refusal := offerMovement(t, c, earlier); refusal != engine.Accepted {
-		t.Errorf("a resend met refusal %d", refusal)
+	c.Tick(time.Minute)
+	openWithNoKind("register")
+	c.Tick(time.Second)
+	openWithNoKind("billing")
+	for range 30 {
+		c.Tick(100 * time.Millisecond)
 	}
-	c.Dispense(orderOf(c, "o1", "ann", 1))
-	if c.Close("register"); offerMovement(t, c, later) != engine.Unserved {
-		t.Error("the shim's word was forgotten with its epoch")
+	for _, id := range []string{"t1~m", "t2~m"} {
+		if c.Want(id, "recorded"); len(c.IncidentsOf(et.Hospital, id)) != 2 {
+			t.Errorf("%s has raised %v", id, c.IncidentsOf(et.Hospital, id))
+		}
 	}
-	c.Open("register", et.Settle)
-	wantMoved(t, c, later, et.Free, "new_dose")
+	wantMoved(t, c, movementOf(c, "r1", pharmacy.Returned, 1, "t1~m"), dearer, "came_off billing_not_told register_not_told")
+	wantChart(t, c, "ann", "t2~m:1")
+
+	c.Place(c.Order("o1", "ann", "warfarin"), dearer)
+	answerOnlyVote(c, "cabinet", "o1", et.Released)
+	answerOnlyVote(c, "billing", "o1", et.Done)
+	answerOnlyVote(c, "register", "o1", et.Done)
+	c.Close("billing")
+	c.Open("billing", et.Settle)
+	wantMoved(t, c, movementOf(c, "r2", pharmacy.Returned, 1, "o1"), dearer, "came_off $-999 register_not_told")
+}
+
+func TestWhatComesOffUnderALinkedIDStaysOffAfterAnUnlink(t *testing.T) {
+	c := et.New(t)
+	order := c.Order("o1", "bob", "warfarin")
+	order.Quantity = 4
+	c.Dispense(order)
+	linkIDs(t, c, "ann", "bob")
+	wantMoved(t, c, movementOf(c, "seen", pharmacy.Taken, 4, "o1"), et.Free, "same_dose")
+	wantMoved(t, c, movementOf(c, "r1", pharmacy.Returned, 1, "o1"), et.Free, "came_off")
+	wantMoved(t, c, movementOf(c, "r2", pharmacy.Returned, 1, "seen~m"), et.Free, "came_off")
+	wantChart(t, c, "ann", "o1:2")
+	changePatient(t, c, linkOf(c, "bob", "ann").Undoing)
+	wantChart(t, c, "ann", "")
+	wantChart(t, c, "bob", "o1:2")
+}
+
+func TestNoDoseIsTooSoonOnceAllTheRecentOnesHaveComeOff(t *testing.T) {
+	c := et.New(t)
+	prescribe(t, c, func(p *pharmacy.Terms) { p.EveryS = 6 * 3600 })
+	const earlier, all = 3, 9
+	for i := range all {
+		taken := movementOf(c, fmt.Sprint("t", i), pharmacy.Taken, 1, "")
+		if taken.Prescription, taken.At = "rx", stampOf(c.Now.Add(time.Duration(i-all)*10*time.Minute)); i < earlier {
+			taken.At = stampOf(c.Now.Add(time.Duration(i-all) * 6 * time.Hour))
+		}
+		wantMoved(t, c, taken, et.Free, "new_dose")
+	}
+	for i := earlier; i < all; i++ {
+		wantRejected(t, c, prescribed(c, fmt.Sprint("soon", i), 1), "too_soon")
+		wantMoved(t, c, movementOf(c, fmt.Sprint("r", i), pharmacy.Returned, 1, fmt.Sprint("t", i, "~m")), et.Free, "came_off")
+	}
+	c.Dispense(prescribed(c, "o1", 1))
+}
+
+func TestARemovalMayGiveOneIDForBothItsOrderAndItsPrescription(t *testing.T) {
+	c := et.New(t)
+	prescribe(t, c)
+	c.Dispense(c.Order("rx", "bob", "aspirin"))
+	c.Dispense(prescribed(c, "o1", 1))
+	for i, named := range []string{"rx", "o1~o", "t0~m"} {
+		taken := movementOf(c, fmt.Sprint("t", i), pharmacy.Taken, 2, named)
+		taken.Prescription = named
+		wantMoved(t, c, taken, et.Free, "new_dose")
+		if i == 0 {
+			wantPrescription(t, c, "active 2")
+		}
+	}
+}
+
+func TestNeitherALinkNorADischargeWaitsForAMovement(t *testing.T) {
+	c := et.New(t)
+	c.Close("formulary")
+	offerMovement(t, c, movementOf(c, "t1", pharmacy.Taken, 1, ""))
+	offerMovement(t, c, movementOf(c, "r1", pharmacy.Returned, 1, "t1~m"))
+	linkIDs(t, c, "ann", "bob")
+	discharge(t, c, "ann")
+	wantUnsettled(t, c, "ann", false)
+}
+
+func TestARaisedIncidentHasOneEventIDWhereverItsMovementIsAdmitted(t *testing.T) {
+	idOf := func(call, kind string) string {
+		admit, _ := pharmacytest.Report(movementOf(et.New(t), "w1", pharmacy.Wasted, 1, ""))
+		incident := &wire.Incident{Id: call + "/" + kind, Kind: kind, Call: call, Request: admit.Request, Raised: true}
+		text, err := record.ShowEvent(pharmacy.Definition, "a", et.Hospital, &wire.TenantEvent{Incident: incident})
+		var event record.Event
+		if err = cmp.Or(err, json.Unmarshal(text, &event)); err != nil {
+			t.Fatal(err)
+		}
+		return event.ID
+	}
+	const first, resent = "a:7:h1:w1~m:formulary:1", "a:1000007:h1:w1~m:formulary:1"
+	if id := idOf(first, "unknown_dose"); id != idOf(resent, "unknown_dose") || id == idOf(first, "unwitnessed_waste") {
+		t.Error("its id does not go by its movement and its kind alone")
+	}
 }

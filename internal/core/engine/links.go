@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
@@ -195,11 +196,11 @@ func (e *Engine) lastSettled(tenant string, ids []string, tasks []liveTask) (pos
 	return position
 }
 
-// isSubjectBusy reports whether a task may yet act by former links, or though it was cut off.
+// isSubjectBusy reports whether a task may yet act by former links, or though it was cut off. A fact only tells of what is done.
 func (e *Engine) isSubjectBusy(tenant, id string) bool {
 	return slices.ContainsFunc(e.tasksAbout(tenant, e.subjects.IDs(tenant, id)), func(t liveTask) bool {
 		now := e.subjects.Standing(tenant, t.subject())
-		return !subjects.SameLinks(now, t.Subject()) || !subjects.Same(now, t.Subject()) && t.rare().Cancellation != nil
+		return !callid.IsFact(t.id()) && (!subjects.SameLinks(now, t.Subject()) || !subjects.Same(now, t.Subject()) && t.rare().Cancellation != nil)
 	})
 }
 

@@ -46,7 +46,11 @@ func TaskOfEvent(kept *wire.TenantEvent) (id string, request []byte) {
 func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.TenantEvent) (_ json.RawMessage, err error) {
 	id, request := TaskOfEvent(kept)
 	shown := Event{Kind: KindOfEvent(definition, kept), At: time.UnixMilli(kept.AtMs).UTC(), Reason: kept.Reason}
-	shown.ID = eventID(tenant, cmp.Or(kept.Incident.GetId(), id), shown.Kind)
+	about := cmp.Or(kept.Incident.GetId(), id)
+	if kept.Incident.GetRaised() { // Its own id has its task's admission, and a resend after a restore has another.
+		about = id + "/" + kept.Incident.Kind
+	}
+	shown.ID = eventID(tenant, about, shown.Kind)
 	for first, isOverride := engine.FirstOf(id); isOverride; first, isOverride = engine.FirstOf(id) {
 		shown.Override, id = cmp.Or(shown.Override, id), first
 	}

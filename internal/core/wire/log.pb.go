@@ -2275,7 +2275,7 @@ type Abilities struct {
 	Store bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	// Its responses name their calls, since they may cross. So one to a follow-up may come in place of the call's own.
 	Echoes bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
-	// A field that marks a fact's request, and that its mapping leaves out. No new fact is then admitted.
+	// A field that marks a fact's request, and that its mapping leaves out. The system is then told of no fact.
 	UnsentMark    string `protobuf:"bytes,2800,opt,name=unsent_mark,json=unsentMark,proto3" json:"unsent_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -102,10 +102,8 @@ func (a *api) explain(err error) problem {
 	if errors.Is(err, service.ErrAlreadyClosed) {
 		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}
 	}
-	for _, known := range [...]error{service.ErrTooOld, service.ErrUnserved} { // These have other words after a restore, or for a fact.
-		if errors.Is(err, known) {
-			return problem{Status: statuses[known], Detail: err.Error(), Cause: causes[known]}
-		}
+	if known := service.ErrTooOld; errors.Is(err, known) { // It has other words after a restore.
+		return problem{Status: statuses[known], Detail: err.Error(), Cause: causes[known]}
 	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {

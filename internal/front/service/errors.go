@@ -125,8 +125,6 @@ func (s Service) refusal(answer replica.Answer) error {
 		return nil
 	case answer.Refusal == engine.TooOld && answer.Why == engine.MayHaveEnded:
 		return &wordedError{ErrTooOld, s.App.Say("the {task} is dated before its cell was restored, and may have been cancelled or have failed in the time that was lost; if it is still wanted, place a new one. If it is new, check its date's clock and time zone")}
-	case answer.Refusal == engine.Unserved && answer.Why != "":
-		return &wordedError{ErrUnserved, answer.Why + s.App.Say(", so that system would take this for another kind of {task}; send it again once that is mended")}
 	case answer.Refusal == engine.Overloaded:
 		return OverloadedError(answer.Why)
 	case answer.Refusal == engine.Malformed:

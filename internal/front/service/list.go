@@ -143,7 +143,7 @@ func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery
 }
 
 // Scan is once.Server.Scan, but for the trail.
-func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, from, to time.Time, visit func(*record.Record) error) error {
+func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to time.Time, visit func(*record.Record) (more bool, _ error)) error {
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
 		return err
 	}
@@ -157,10 +157,7 @@ func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, fr
 			return err
 		}
 		for _, task := range list.Records {
-			if task.AdmittedAt().Before(from) {
-				return nil
-			}
-			if err := visit(task); err != nil {
+			if more, err := visit(task); !more || err != nil {
 				return err
 			}
 		}

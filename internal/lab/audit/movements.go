@@ -88,7 +88,7 @@ func (h *hospital) course(o *order) string {
 		return ""
 	}
 	if named := h.byID[o.fields.Of]; o.isMovement() && o.fields.Prescription == o.fields.Of && named != nil && named.endedUS < o.sentUS {
-		return named.fields.Prescription
+		return cmp.Or(named.fields.Prescription, o.fields.Prescription)
 	}
 	return o.fields.Prescription
 }

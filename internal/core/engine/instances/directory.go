@@ -33,16 +33,6 @@ func (r Route) IsWhole() bool {
 	return !slices.ContainsFunc(r, (*Instance).IsNobody)
 }
 
-// WhyNoFacts names an instance that could not tell a fact from another task, by the word of its latest shim. It is "" if there is none.
-func (r Route) WhyNoFacts() string {
-	for _, in := range r {
-		if mark := in.Abilities.GetUnsentMark(); mark != "" {
-			return "the mapping of " + in.Label + " does not send {" + mark + "}"
-		}
-	}
-	return ""
-}
-
 // A Directory is a pool's, or a draft of its next.
 type Directory struct {
 	// instances are in the order of their systems, and then of their names. listings has that of each.
