@@ -63,6 +63,36 @@ func (s *cell) forwardedToFHIR(t *testing.T, count int) map[string][]byte {
 	return s.forwarded(t, events, count, "--to", server.URL+"/fhir", "--to-ca", authority)
 }
 
+// forwardedToHL7 returns a line for each event, with what HAPI reads in its message.
+func (s *cell) forwardedToHL7(t *testing.T, events []client.Event) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	received := make(chan pushed, 100)
+	go func() { // It refuses its first message, and hangs up after each.
+		for code := er7.AR; ; code = er7.AA {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			text, _ := mllp.NewReader(conn, 1<<20).Next()
+			if message, err := er7.Parse(text); err == nil {
+				if _, _ = conn.Write(mllp.Append(nil, er7.Acknowledge(message.Header(), code, ""))); code == er7.AA {
+					received <- pushed{message.Header().Field(10), text}
+				}
+			}
+			conn.Close()
+		}
+	}()
+	messages := s.forwarded(t, received, len(events), "--to", "mllp://"+listener.Addr().String())
+	dir, args := t.TempDir(), []string{"--class-path", tools + "/jars/*", "testdata/ParseDispenses.java"}
+	for _, event := range events {
+		must(t, os.WriteFile(filepath.Join(dir, event.ID), messages[event.ID], 0o600))
+		args = append(args, filepath.Join(dir, event.ID))
+	}
+	return run(t, "java", args...)
+}
+
 func TestHAPIReadsEveryKindOfEventThatIsForwarded(t *testing.T) {
 	s := startCell(t, slackTiming)
 	place := func(id, drug string, quantity int) {
@@ -84,33 +114,8 @@ func TestHAPIReadsEveryKindOfEventThatIsForwarded(t *testing.T) {
 	must(t, err)
 
 	t.Run("HL7", func(t *testing.T) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		defer listener.Close()
-		events := make(chan pushed, 100)
-		go func() { // It refuses its first message, and hangs up after each.
-			for code := er7.AR; ; code = er7.AA {
-				conn, err := listener.Accept()
-				if err != nil {
-					return
-				}
-				text, _ := mllp.NewReader(conn, 1<<20).Next()
-				if message, err := er7.Parse(text); err == nil {
-					if _, _ = conn.Write(mllp.Append(nil, er7.Acknowledge(message.Header(), code, ""))); code == er7.AA {
-						events <- pushed{message.Header().Field(10), text}
-					}
-				}
-				conn.Close()
-			}
-		}()
-		messages := s.forwarded(t, events, len(page.Events), "--to", "mllp://"+listener.Addr().String())
-		dir, args := t.TempDir(), []string{"--class-path", tools + "/jars/*", "testdata/ParseDispenses.java"}
-		for _, event := range page.Events {
-			must(t, os.WriteFile(filepath.Join(dir, event.ID), messages[event.ID], 0o600))
-			args = append(args, filepath.Join(dir, event.ID))
-		}
 		const want = "given RE p_1 d0005 4\nexcess UA p_1 d0005 0\nexcess RE p_1 d0005 1\nstopped OC p_1 d0003 0\ngiven SC p_1 d0005 0\ngiven RE p_1 d0005 4\n"
-		if got := run(t, "java", args...); got != want {
+		if got := s.forwardedToHL7(t, page.Events); got != want {
 			t.Errorf("HAPI read\n%swant\n%s", got, want)
 		}
 	})

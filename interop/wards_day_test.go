@@ -179,6 +179,16 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 			t.Errorf("%+v was forwarded as %s", event, text)
 		}
 	}
+	dispenses := strings.Split(s.forwardedToHL7(t, events.Events), "\n")
+	for i, event := range events.Events {
+		control, amount := map[string]string{"rejected": "UA", "movement": "SC"}[event.Kind], 0
+		if event.Kind == "released" || event.Movement != nil && event.Movement.Kind == "taken" {
+			control, amount = "RE", event.Quantity
+		}
+		if want := fmt.Sprint(strings.ReplaceAll(event.OrderID, "~", `\R\`), " ", control, " ", event.Patient, " ", event.Drug, " ", amount); dispenses[i] != want {
+			t.Errorf("HAPI read %s, want %s", dispenses[i], want)
+		}
+	}
 	for door := range doors {
 		for _, deed := range wardsDay {
 			if id := door + "-" + deed.dose; deed.what == "take" {

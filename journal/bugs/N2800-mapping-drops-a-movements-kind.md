@@ -19,3 +19,5 @@ A mapping sends only the fields that it names, and none that was written before 
 **What it costs.** A refused removal does not count until it is sent again. The cell knows only what the latest shim to connect has said, so a movement can be admitted before that, or just ahead of a standby with an older file.
 Its call is then in doubt and unsent, the shim's log names `{kind}`, and its lane waits for a person, as for any call that can't be worded.
 Whether a system reads the `kind` that it is sent can't be known here.
+
+**Since then** no movement is refused for this. The call is left out and raises an incident: see [N2834](../breaking-patients-and-movements.md#a-mapping-with-no-kind).

@@ -1617,7 +1617,7 @@ components:
       properties:
         id: {type: string}
         kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault,
-          unknown_dose, other_dose, more_than_left, unwitnessed_waste, unknown_price, calls_not_made]}
+          unknown_dose, other_dose, more_than_left, unwitnessed_waste, unknown_price, calls_not_made, billing_not_told, register_not_told]}
         raised: {type: boolean, description: A movement raised it. No call went wrong.}
         call: {type: string}
         instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
@@ -1909,7 +1909,7 @@ components:
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
             unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. disk_full: fewer than three replicas have room to spare. A 422 has too_early if ordered_at is too far ahead,
-            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system, or one's mapping does not send a movement's kind:
+            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
             a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
           enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, disk_full, too_early, too_old, unserved, already_closed]
         order: {$ref: "#/components/schemas/Record"}

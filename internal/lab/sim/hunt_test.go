@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"larchfield.example/unidose/internal/lab/pharmacysim"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 var quarry = flag.String("hunt", "", "in place of the tests, run seeds until one catches this planted bug, which must be built in")
@@ -74,6 +76,16 @@ var habitats = map[string]func(setup) bool{
 			(s.dwellsOn("shim pauses") || s.dwellsOn("shim is cut off") || s.dwellsOn("partition"))
 	},
 }
+
+// workloadFor has links, discharges and movements for the bugs that need them.
+func workloadFor(bug string) *workload.Workload {
+	if strings.HasPrefix(bug, onAWard) {
+		return auditedTwice(pharmacysim.Ward)
+	}
+	return pharmacysim.Workload
+}
+
+const onAWard = "on a ward, "
 
 func lacksLogs(s setup) bool { return s.without != 0 }
 
@@ -145,16 +157,17 @@ func hunt(bug string) {
 	var caught atomic.Bool
 	var hunters sync.WaitGroup
 	var hunter func()
+	load := workloadFor(bug)
 	hunter = func() {
 		for seed := taken.Add(1); seed <= plantedSeeds && !caught.Load(); seed = taken.Add(1) {
-			if livesIn := habitats[bug]; livesIn != nil && !livesIn(drawSetup(pharmacysim.Workload, seed)) {
+			if livesIn := habitats[bug]; livesIn != nil && !livesIn(drawSetup(load, seed)) {
 				continue
 			}
 			runs := int(played.Add(1))
 			if runs%runsPerCore == 0 && huntingCores+runs/runsPerCore <= runtime.GOMAXPROCS(0) {
 				hunters.Go(hunter)
 			}
-			if err := Run(pharmacysim.Workload, seed, nil).Err; err != nil && !caught.Swap(true) {
+			if err := Run(load, seed, nil).Err; err != nil && !caught.Swap(true) {
 				fmt.Printf("in run %d, seed %d failed %v\n", runs, seed, err)
 			}
 		}
