@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +46,12 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 	mapWith(`, kind = "{kind}"`)
 	must(t, c.Kill("shim-billing"))
 	c.restart("shim-billing")
+	eventually(t, func() error { // Until then a bill may be bound to the shim that was killed, and nothing can settle it.
+		if got := c.probe("shim-billing", "/metrics"); !regexp.MustCompile(`(?m)^unidose_shim_holds_epoch\{.*\} 1$`).Match(got.body) {
+			return errors.New("the new shim holds no epoch")
+		}
+		return nil
+	})
 	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
 	wantAnswer(t, c.report("a5", "returned", untold, "o1"), http.StatusOK, "billing_not_told")
 	wantAnswer(t, c.report("a5", "returned", newOrder("r2", "ann", "d0001", 1), "o2"), http.StatusOK, "recorded", "came_off")

@@ -63,3 +63,8 @@ Four are hunted with the ward's workload: a dose returned twice, a movement that
 - A return of a removal from the lost time makes no credit, since that has no price. It raises `unknown_price`.
 - An A03 or A40 whose time is only a day gets AE, and changes nothing.
 - A `DELETE` has no date, so one that is sent again after a new link undoes that too.
+
+## A test that raced
+
+The test of a mended mapping failed twice on crowded cores. It placed an order just after killing billing's shim, and the bill was bound to the dead shim's epoch. With no `settle` it rightly stayed in doubt.
+The test now waits until the new shim holds an epoch. It checks no less.
