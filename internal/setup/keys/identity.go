@@ -28,6 +28,10 @@ func CAKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") 
 // NodeFile returns the path of the named node's certificate and key.
 func NodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
 
+// RenewedFile returns the path of a second NodeFile, which need not exist. The node uses the later of those that are good.
+// So two parties can each renew its key, and neither takes back what the other has done.
+func RenewedFile(dir, name string) string { return NodeFile(dir, name+".renewed") }
+
 // RevokedFile returns the path of the deployment's revocations. It need not exist.
 func RevokedFile(dir string) string { return filepath.Join(dir, "keys", "revoked.json") }
 
@@ -102,6 +106,13 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 	}
 }
 
+// DialingDoor is Dialing for the named node's client API.
+func (id *Identity) DialingDoor(peerName string) *tls.Config {
+	config := id.Dialing(peerName)
+	config.NextProtos = askingForTheNode()
+	return config
+}
+
 // Serving configures the client API, for HTTP/2 and HTTP/1.1. Clients bring a
 // token rather than a certificate.
 func (id *Identity) Serving() *tls.Config {
@@ -127,5 +138,5 @@ func Trusting(dir string, further ...*wire.Revocation) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), VerifyConnection: trust.Check}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), NextProtos: askingForTheNode(), VerifyConnection: trust.Check}, nil
 }
