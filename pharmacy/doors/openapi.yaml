@@ -149,9 +149,9 @@ paths:
                 type: object
                 required: [daily_total, max_daily, interacting]
                 properties:
-                  daily_total: {type: integer, description: What the dose would bring the patient's day to.}
-                  max_daily: {type: integer}
-                  interacting: {$ref: "#/components/schemas/Doses/properties/doses"}
+                  daily_total: {type: integer, format: int64, description: What the dose would bring the patient's day to.}
+                  max_daily: {type: integer, format: int64}
+                  interacting: {type: array, items: {$ref: "#/components/schemas/Dose"}}
         "404":
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -189,9 +189,9 @@ paths:
                   description: The most that the pharmacist consents to. Beyond it the override is rejected.
                   additionalProperties: false
                   properties:
-                    dose_limit: {type: integer, description: The patient's daily total.}
-                    interaction: {type: integer, description: The number of recent doses that it interacts with.}
-                    too_soon: {type: integer, description: The number of doses that it is too near to.}
+                    dose_limit: {type: integer, format: int64, description: The patient's daily total.}
+                    interaction: {type: integer, format: int64, description: The number of recent doses that it interacts with.}
+                    too_soon: {type: integer, format: int64, description: The number of doses that it is too near to.}
       responses:
         "200":
           description: The override is dispensed, or was rejected for another reason.
@@ -278,7 +278,7 @@ paths:
         A stop is final. A hold or a stop cancels the prescription's waiting orders.
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/PrescriptionStatus"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/StatusChange"}}}
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "202": {$ref: "#/components/responses/Unsettled"}
@@ -640,7 +640,7 @@ paths:
                     Without this it is taken for a person's word, whatever its ref. It is refused beside void.
                 void: {type: boolean, description: The call never happened and never will.}
                 instance: {type: string, description: "The instance that was checked. Unless it is the doubt's, the answer is 422."}
-                redeliveries: {type: integer, minimum: 0, description: "With void, the doubt's, as it was listed before the system was checked. If there have been more, the answer is 422."}
+                redeliveries: {type: integer, format: int64, minimum: 0, description: "With void, the doubt's, as it was listed before the system was checked. If there have been more, the answer is 422."}
                 why: {type: string, maxLength: 1000}
       responses:
         "204": {description: It is in the log.}
@@ -781,9 +781,9 @@ paths:
                 replies: {type: array, maxItems: 16, items: {type: object}, description: One for each time that the call was performed.}
                 void: {type: boolean, description: The log has a line that calls it void.}
                 request: {type: object, description: "The request of the first performance, from which an order that no record explains is rebuilt."}
-                at_us: {type: integer, description: "When that was, in Unix microseconds."}
+                at_us: {type: integer, format: int64, description: "When that was, in Unix microseconds."}
                 instance: {type: string, description: The instance whose log it is.}
-                last_at_us: {type: integer, description: "When the last performance was, if there were several. A repeated dose counts from then."}
+                last_at_us: {type: integer, format: int64, description: "When the last performance was, if there were several. A repeated dose counts from then."}
       responses:
         "204": {description: It has been weighed.}
         "409":
@@ -896,8 +896,8 @@ paths:
                 type: object
                 required: [seconds, taken, refused]
                 properties:
-                  seconds: {type: integer, description: How long they are for.}
-                  taken: {type: object, additionalProperties: {type: integer}, description: "The answers that were no 429, by hospital."}
+                  seconds: {type: integer, format: int64, description: How long they are for.}
+                  taken: {type: object, additionalProperties: {type: integer, format: int64}, description: "The answers that were no 429, by hospital."}
                   refused: {$ref: "#/components/schemas/Refused"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -910,7 +910,7 @@ paths:
       summary: List a page of the commands that people have given to this cell, oldest first
       description: "Role: admin, of every hospital. A cell keeps every act for good. Ask again until a page is empty."
       parameters:
-        - {name: after, in: query, description: How many acts the earlier pages held., schema: {type: integer, minimum: 0, default: 0}}
+        - {name: after, in: query, description: How many acts the earlier pages held., schema: {type: integer, format: int64, minimum: 0, default: 0}}
       responses:
         "200":
           description: The protobuf JSON of each Act, of internal/core/wire.
@@ -1076,7 +1076,7 @@ paths:
       parameters:
         - {name: hospital, in: query, schema: {type: string}}
         - {name: patient, in: query, schema: {type: string}}
-        - {name: after, in: query, description: The `next` of the page before., schema: {type: integer}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: integer, format: int64}}
         - {name: copies, in: query, description: "Also say who placed the orders that came with a move. Their own cell says the same, unless it was restored.", schema: {type: boolean}}
         - name: ids
           in: query
@@ -1093,7 +1093,7 @@ paths:
                 type: object
                 required: [entries]
                 properties:
-                  next: {type: integer, description: Absent on the last page.}
+                  next: {type: integer, format: int64, description: Absent on the last page.}
                   entries:
                     type: array
                     items:
@@ -1112,7 +1112,7 @@ paths:
                         cell: {type: string}
                         why: {type: string, description: The reason that was given for a cancellation or an override.}
                         status: {type: integer, enum: [401, 403, 422], description: 422 stands for any refusal of an order itself.}
-                        count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
+                        count: {type: integer, format: int64, description: "The entry stands for this many refusals, whose details were not kept."}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -1194,9 +1194,9 @@ paths:
         - $ref: "#/components/parameters/Hospital"
         - $ref: "#/components/parameters/After"
         - {name: swept_after, in: query, schema: {type: string}, description: The last key of stored state that earlier pages have covered.}
-        - {name: parked_after, in: query, schema: {type: integer}, description: How far earlier pages have come in the hospital's queue of deferred orders.}
-        - {name: event_log, in: query, schema: {type: integer}, description: The name of the log that earlier pages' events came from.}
-        - {name: events_after, in: query, schema: {type: integer}, description: How far they have come in that.}
+        - {name: parked_after, in: query, schema: {type: integer, format: int64}, description: How far earlier pages have come in the hospital's queue of deferred orders.}
+        - {name: event_log, in: query, schema: {type: string, pattern: "^[0-9]{1,20}$"}, description: The name of the log that earlier pages' events came from.}
+        - {name: events_after, in: query, schema: {type: integer, format: int64}, description: How far they have come in that.}
       responses:
         "200":
           description: The protobuf JSON of a Page, of internal/core/wire.
@@ -1219,7 +1219,7 @@ components:
     Hospital: {name: hospital, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}
     Prescription: {name: prescription, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
-    After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, minimum: 0, default: 0}}
+    After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, format: int64, minimum: 0, default: 0}}
     Prefer:
       name: Prefer
       in: header
@@ -1259,7 +1259,7 @@ components:
     Again:
       description: Overloaded, or no majority. The request may or may not take effect, so send it again.
       headers:
-        Retry-After: {required: true, schema: {type: integer}}
+        Retry-After: {required: true, schema: {type: integer, format: int64}}
         Location: {description: "For a hospital between two cells, the other place to ask.", schema: {type: string}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
@@ -1309,8 +1309,8 @@ components:
         as_of: {$ref: "#/components/schemas/Time"}
         every_s: {type: integer, minimum: 1, maximum: 31622400, description: "Doses must be this many seconds apart, less early_s."}
         early_s: {type: integer, minimum: 0, maximum: 7200, description: "Less than every_s. The daily limit looks back 24 hours less this."}
-        max_doses: {type: integer, minimum: 1}
-    PrescriptionStatus:
+        max_doses: {type: integer, format: int64, minimum: 1}
+    StatusChange:
       type: object
       required: [status, as_of, why]
       additionalProperties: false
@@ -1331,19 +1331,19 @@ components:
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         as_of: {$ref: "#/components/schemas/Time"}
-        every_s: {type: integer}
-        early_s: {type: integer}
-        max_doses: {type: integer}
+        every_s: {type: integer, format: int64}
+        early_s: {type: integer, format: int64}
+        max_doses: {type: integer, format: int64}
         status: {type: string, enum: [active, held, stopped]}
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
         discharged: {type: boolean, description: Its patient's discharge has stopped it.}
-        doses: {type: integer, description: How many have been released under it.}
+        doses: {type: integer, format: int64, description: How many have been released under it.}
         unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
-        revision: {type: integer, description: Counts its changes.}
-        position: {type: integer, description: In the serial order its last change comes after the order with these moves and this position.}
-        moves: {type: integer}
+        revision: {type: integer, format: int64, description: Counts its changes.}
+        position: {type: integer, format: int64, description: In the serial order its last change comes after the order with these moves and this position.}
+        moves: {type: integer, format: int64}
     Link:
       type: object
       required: [as_of, why]
@@ -1427,8 +1427,8 @@ components:
         state: {type: string, enum: [pending, in_doubt, recorded]}
         effect: {$ref: "#/components/schemas/Effect"}
         cell: {type: string}
-        position: {type: integer}
-        moves: {type: integer}
+        position: {type: integer, format: int64}
+        moves: {type: integer, format: int64}
         admitted_at: {$ref: "#/components/schemas/Time"}
         placed_by: {type: string}
         raised: {type: array, items: {type: string}, description: The kind of each incident that it has raised.}
@@ -1464,12 +1464,12 @@ components:
         by: {$ref: "#/components/schemas/By"}
         witness: {$ref: "#/components/schemas/By"}
         prescription: {$ref: "#/components/schemas/ID"}
-        moves: {type: integer}
-        position: {type: integer}
+        moves: {type: integer, format: int64}
+        position: {type: integer, format: int64}
         controlled: {type: boolean, description: "It is true also of a movement that the formulary has not been heard on."}
-        entry: {type: integer, description: "The register's."}
-        remaining: {type: integer, description: "The cabinet's word after a release."}
-        skip: {type: integer, description: "How much less that is than the lines since the bin's last release explain. After a refill it is negative."}
+        entry: {type: integer, format: int64, description: "The register's."}
+        remaining: {type: integer, format: int64, description: "The cabinet's word after a release."}
+        skip: {type: integer, format: int64, description: "How much less that is than the lines since the bin's last release explain. After a refill it is negative."}
     OrderLine:
       type: object
       required: [hospital, order_id, body]
@@ -1482,11 +1482,11 @@ components:
       type: object
       required: [line, status, body]
       properties:
-        line: {type: integer, minimum: 1, description: The number of the request's line that this answers.}
-        status: {type: integer, description: The status that the order's own PUT would get.}
-        retry_after: {type: integer, description: Its header Retry-After.}
+        line: {type: integer, format: int64, minimum: 1, description: The number of the request's line that this answers.}
+        status: {type: integer, format: int32, description: The status that the order's own PUT would get.}
+        retry_after: {type: integer, format: int64, description: Its header Retry-After.}
         location: {type: string, description: Its header Location.}
-        incidents: {type: integer, description: Its header Unidose-Incidents.}
+        incidents: {type: integer, format: int64, description: Its header Unidose-Incidents.}
         overridden_by: {type: string, description: "Its header Unidose-Overridden-By: the id of a rejected order's last override, whose dose may have left."}
         body: {anyOf: [{$ref: "#/components/schemas/Record"}, {$ref: "#/components/schemas/Problem"}]}
     Record:
@@ -1508,8 +1508,8 @@ components:
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
         cell: {type: string}
-        admission: {type: integer, description: Its number among the orders that the cell has admitted.}
-        position: {type: integer, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
+        admission: {type: integer, format: int64, description: Its number among the orders that the cell has admitted.}
+        position: {type: integer, format: int64, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
         moves: {type: integer, format: int64, description: "Rises with each move of its hospital between cells, jumps after a restore, and is absent if 0. A hospital's serial order is by this, and then by position."}
         state: {type: string, enum: [pending, in_doubt, recorded, dispensed, rejected, failed, unexplained]}
         reason:
@@ -1520,7 +1520,7 @@ components:
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         deferred: {type: string, description: "It says \"released, not yet billed\" while a pending order waits on disk for billing to return."}
-        daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
+        daily_total: {type: integer, format: int64, description: The quantity and the patient's recent doses of this drug.}
         replies:
           type: object
           properties:
@@ -1544,12 +1544,12 @@ components:
           type: object
           description: With the reason dose_limit it has the first two members, and with interaction the next two.
           properties:
-            total: {type: integer, description: What the order would have brought the patient's day to.}
-            max_daily: {type: integer}
+            total: {type: integer, format: int64, description: What the order would have brought the patient's day to.}
+            max_daily: {type: integer, format: int64}
             order_id: {$ref: "#/components/schemas/OrderID"}
             drug: {type: string, description: "That of the latest dose that it interacts with, which order_id released."}
             prescription_is: {type: string, description: "With not_prescribed: unknown, for another patient, for another drug, held, stopped, for a smaller quantity, not started or ended."}
-            max_doses: {type: integer, description: With course_complete.}
+            max_doses: {type: integer, format: int64, description: With course_complete.}
             not_before: {type: string, format: date-time, description: "With too_soon: when the next dose is due."}
         overrides: {$ref: "#/components/schemas/OrderID"}
         override:
@@ -1561,7 +1561,7 @@ components:
             why: {type: string}
             at: {$ref: "#/components/schemas/Time"}
             waives: {type: array, items: {type: string}, description: The reasons for which it is not rejected.}
-        slot: {type: integer, description: Only in an export.}
+        slot: {type: integer, format: int64, description: Only in an export.}
     Cancellation:
       type: object
       description: Who first cancelled the id, when and why.
@@ -1580,19 +1580,18 @@ components:
       required: [cell, position, doses]
       properties:
         cell: {type: string}
-        position: {type: integer}
+        position: {type: integer, format: int64}
         moves: {type: integer, format: int64, description: As in a record.}
-        doses:
-          type: array
-          items:
-            type: object
-            required: [order_id, drug, quantity, ordered_at, admitted_at]
-            properties:
-              order_id: {$ref: "#/components/schemas/OrderID"}
-              drug: {$ref: "#/components/schemas/ID"}
-              quantity: {$ref: "#/components/schemas/Quantity"}
-              ordered_at: {$ref: "#/components/schemas/Time"}
-              admitted_at: {$ref: "#/components/schemas/Time"}
+        doses: {type: array, items: {$ref: "#/components/schemas/Dose"}}
+    Dose:
+      type: object
+      required: [order_id, drug, quantity, ordered_at, admitted_at]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        admitted_at: {$ref: "#/components/schemas/Time"}
     Doubt:
       type: object
       required: [call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, behind]
@@ -1610,7 +1609,7 @@ components:
         movement: {$ref: "#/components/schemas/MovementParts"}
         by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
-        position: {type: integer, description: Its place in the serial order of the cell.}
+        position: {type: integer, format: int64, description: Its place in the serial order of the cell.}
         lane: {type: string, description: "The calls to this system with the same lane and hospital keep their order. It is left out for a call that may pass any other."}
         behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
         reply:
@@ -1625,9 +1624,9 @@ components:
             What follows if the call is now resolved as void. With fails, nothing is sent, the order fails, and the dose must be ordered anew.
             With earlier_stands, nothing is sent, because an incident proves that an earlier attempt was performed.
         resend_until: {type: string, format: date-time, description: "When sent_again turns into fails. It is left out if the order can no longer fail."}
-        redeliveries: {type: integer, description: "How often the call has been sent again under its idempotency key. It is left out if never."}
+        redeliveries: {type: integer, format: int64, description: "How often the call has been sent again under its idempotency key. It is left out if never."}
         instance: {type: string, description: "The instance that the call went to. It is left out for the unnamed one."}
-        listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
+        listed_us: {type: integer, format: int64, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object
       description: The order's own fields are left out if it was forgotten, and the call does not give them.
@@ -1685,24 +1684,24 @@ components:
               stage: {type: string, enum: [sent, answered, void]}
               why: {type: string, description: "A person's reason, if a person gave the answer."}
               performed: {type: boolean, description: "It is still out, and has had a reply that proves it."}
-              epoch: {type: integer}
-              sent_us: {type: integer}
-              answered_us: {type: integer}
+              epoch: {type: integer, format: int64}
+              sent_us: {type: integer, format: int64}
+              answered_us: {type: integer, format: int64}
               request: {type: string, description: "A JSON object with what its line of an action log must have as its request."}
               reply: {type: string, description: "The same for its reply."}
               instance: {type: string}
-        through: {type: integer}
-        last: {type: integer}
+        through: {type: integer, format: int64}
+        last: {type: integer, format: int64}
         unfinished:
           type: array
           description: Those of the page's orders that have not ended.
-          items: {type: object, properties: {tenant: {type: string}, id: {type: string}, position: {type: integer}, parked: {type: boolean}}}
+          items: {type: object, properties: {tenant: {type: string}, id: {type: string}, position: {type: integer, format: int64}, parked: {type: boolean}}}
         parked: {type: string, description: "It asks for the next page of deferred orders, and is left out if there is none."}
-        taken_us: {type: integer, description: How long an order's id stays taken at least.}
-        window_us: {type: integer, description: How long a dose counts.}
-        expired_us: {type: integer, description: An order that ended by then is past its retention.}
-        fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
-        fenced_admission: {type: integer, description: The last admission number that a fenced cell had.}
+        taken_us: {type: integer, format: int64, description: How long an order's id stays taken at least.}
+        window_us: {type: integer, format: int64, description: How long a dose counts.}
+        expired_us: {type: integer, format: int64, description: An order that ended by then is past its retention.}
+        fenced_at: {type: integer, format: int64, description: "The last position that the cell had given out, if it is fenced."}
+        fenced_admission: {type: integer, format: int64, description: The last admission number that a fenced cell had.}
         brought:
           type: array
           description: The attempts in the records that came with a move. Only a fenced cell lists them.
@@ -1722,10 +1721,10 @@ components:
               sightings:
                 type: array
                 description: Calls that it saw performed, by hashes of their ids and of their instances' names.
-                items: {type: object, properties: {call: {type: string}, instance: {type: integer}, at_us: {type: integer}}}
+                items: {type: object, properties: {call: {type: string}, instance: {type: integer, format: int64}, at_us: {type: integer, format: int64}}}
         narrowed: {type: boolean, description: Some hospitals are left out.}
-        ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
-        now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
+        ended_epoch: {type: integer, format: int64, description: The latest of the system's epochs that is over.}
+        now_us: {type: integer, format: int64, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:
       type: object
       required: [orders]
@@ -1766,9 +1765,9 @@ components:
       properties:
         cell: {type: string}
         orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
-        through: {type: integer, description: The slot to go on after. The export has caught up once it is last.}
-        last: {type: integer}
-        expired: {type: integer, description: "The newest slot that is past retention, and might have been exported."}
+        through: {type: integer, format: int64, description: The slot to go on after. The export has caught up once it is last.}
+        last: {type: integer, format: int64}
+        expired: {type: integer, format: int64, description: "The newest slot that is past retention, and might have been exported."}
     Memory:
       type: object
       required: [since]
@@ -1799,7 +1798,7 @@ components:
           description: In such a cell. Of two, the later has the higher restored_ms, or else the higher version.
           properties:
             restored_ms: {type: integer, format: int64}
-            version: {type: integer}
+            version: {type: integer, format: int64}
             machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
         spares_ready: {type: array, items: {type: string}}
         irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
@@ -1819,7 +1818,7 @@ components:
           description: Present while the cell is fenced, because a witness remembers something that it has forgotten.
           required: [position, witnesses]
           properties:
-            position: {type: integer, description: The newest position that the cell had when it was fenced.}
+            position: {type: integer, format: int64, description: The newest position that the cell had when it was fenced.}
             unmarked: {type: array, items: {type: string}, description: "The shims that have yet to leave the fence's mark in their systems' action logs."}
             witnesses:
               type: array
@@ -1829,8 +1828,8 @@ components:
                 required: [name, entry, position, at]
                 properties:
                   name: {type: string}
-                  entry: {type: integer}
-                  position: {type: integer}
+                  entry: {type: integer, format: int64}
+                  position: {type: integer, format: int64}
                   at: {type: string, format: date-time}
         disk_age_ms: {type: integer, format: int64, description: "How long ago its data folder was begun, restored or converted."}
         room:
@@ -1847,11 +1846,11 @@ components:
           type: string
           enum: [set_aside, blank, rolled_back]
           description: Present until a replica that is known to have lost its disk has caught up. Nobody can vouch for it.
-        term: {type: integer}
-        applied: {type: integer}
-        in_flight: {type: integer, description: "The orders that have not ended, the deferred ones among them."}
-        in_doubt: {type: integer}
-        incidents: {type: integer, description: The open ones.}
+        term: {type: integer, format: int64}
+        applied: {type: integer, format: int64}
+        in_flight: {type: integer, format: int64, description: "The orders that have not ended, the deferred ones among them."}
+        in_doubt: {type: integer, format: int64}
+        incidents: {type: integer, format: int64, description: The open ones.}
         backup_age_ms: {type: integer, format: int64, description: "How far the cell's newest backup is behind it. Absent if it has none."}
         unmeasured_ms: {type: integer, format: int64, description: "How much longer recent doses count, since no machine measured that much time. Absent if none do."}
         versions:
@@ -1859,11 +1858,11 @@ components:
           description: Each version has the whole numbers `rules` and `library`, and each range an `oldest` and a `newest` version.
           properties:
             cell: {type: object, description: The version that the cell goes by.}
-            oldest_in_use: {type: integer, description: "The oldest rules under which an order has yet to end, or else the cell's."}
+            oldest_in_use: {type: integer, format: int64, description: "The oldest rules under which an order has yet to end, or else the cell's."}
             own: {type: object, description: The range that this replica's build has.}
             shims: {type: object, description: "The range of each shim that it is in touch with, by name."}
             awaited_system: {type: string, description: "A system that a newer version calls, and that no shim is ready to reach."}
-        sync_ms: {type: integer, description: How long a write of the replica's log now takes.}
+        sync_ms: {type: integer, format: int64, description: How long a write of the replica's log now takes.}
         slow:
           type: string
           enum: [disk, processor_or_network]
@@ -1877,7 +1876,7 @@ components:
             properties:
               system: {type: string, description: "Empty if they wait for no system, as behind a fault of the rules."}
               slow: {type: boolean, description: "The system is in reach, and only busy or slow to answer."}
-              waiting: {type: integer, description: The orders that it holds up.}
+              waiting: {type: integer, format: int64, description: The orders that it holds up.}
               one_call: {type: boolean, description: "They wait behind one unanswered call, and not for the system as a whole."}
               call: {type: string, description: "That call, if it holds up more than one order and the token may know of it."}
         failing:
@@ -1885,8 +1884,8 @@ components:
           description: Present while most of the orders that ended in the last five seconds failed.
           required: [failed, ended, reason]
           properties:
-            failed: {type: integer}
-            ended: {type: integer}
+            failed: {type: integer, format: int64}
+            ended: {type: integer, format: int64}
             reason: {type: string, description: That of the latest failure.}
         demand:
           type: object
@@ -1895,8 +1894,8 @@ components:
             Only an admin's token for every hospital gets it.
           required: [rate]
           properties:
-            rate: {type: integer}
-            busiest: {type: object, additionalProperties: {type: integer}, description: The rates of the five hospitals that sent most.}
+            rate: {type: integer, format: int64}
+            busiest: {type: object, additionalProperties: {type: integer, format: int64}, description: The rates of the five hospitals that sent most.}
             refused: {$ref: "#/components/schemas/Refused"}
             overloaded: {type: boolean, description: The replica has just had more than its cell could take.}
         stalls:
@@ -1909,7 +1908,7 @@ components:
               kind: {type: string, enum: [loop, engine, processor, sync, collection, link]}
               peer: {type: string, description: The other end of a link.}
               began: {type: string, format: date-time}
-              ms: {type: integer}
+              ms: {type: integer, format: int64}
     Refused:
       type: array
       description: The 429s of the last five seconds, by hospital and cause, the most first. A status has only five.
@@ -1919,7 +1918,7 @@ components:
         properties:
           name: {type: string}
           cause: {type: string}
-          count: {type: integer}
+          count: {type: integer, format: int64}
     Problem:
       type: object
       description: RFC 9457.
@@ -1927,7 +1926,7 @@ components:
       properties:
         type: {type: string}
         title: {type: string}
-        status: {type: integer}
+        status: {type: integer, format: int32}
         detail: {type: string}
         field: {type: string, description: The field at fault.}
         cause:
