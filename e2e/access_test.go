@@ -129,6 +129,7 @@ var rules = map[string]rule{
 	"DELETE /fhir/{hospital}/MedicationRequest/{id}": {scope: anyToken},
 
 	"GET /console/":                                  {scope: public},
+	"GET /console/serving":                           {scope: public},
 	"GET /console/data/cell":                         {scope: anyToken},
 	"GET /console/data/refusals":                     {anyHospital, access.Resolving, true},
 	"GET /console/data/orders/{hospital}":            {thatHospital, access.Reading, true},

@@ -52,11 +52,11 @@ async function look(page, name) {
   }
 }
 
-// A page may ask nothing of another replica but whether it is alive, and shows that one no token.
+// A page may ask nothing of another replica but whether it serves, and shows that one no token.
 function isAllowed(page, request) {
   const asked = new URL(request.url());
   if (request.isNavigationRequest() || asked.origin === new URL(page.url()).origin) return true;
-  return asked.pathname === '/healthz' && !request.headers().authorization;
+  return asked.pathname === '/console/serving' && !request.headers().authorization;
 }
 
 async function play(scenes) {

@@ -130,7 +130,7 @@ play({
   async cutOff(page, token) {
     await signIn(page, token);
     await see(page.getByRole('alert'), 'cut off from a majority');
-    await see(page.getByRole('alert'), 'Try this page at a2.');
+    await see(page.getByRole('alert'), 'No other replica serves this browser'); // a2 answers, but is cut off too.
     await see(page, 'Not heard');
     await doubts(page);
     await see(page, 'cannot say which calls are in doubt');

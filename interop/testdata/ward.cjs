@@ -108,6 +108,54 @@ play({
     await told(page, /first done by operator, so your reason was not kept/);
   },
 
+  async unchecked(page, bo) {
+    const dialog = page.getByRole('dialog');
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-five');
+    await press(page, button(page, 'Override'));
+    await see(dialog, 'daily total to 5');
+    await cue('hang another dose');
+    await fill(page, 'Why is it', 'sepsis');
+    await page.keyboard.press('Enter');
+    for (const text of ['cannot be checked again', 'Nothing was overridden']) await see(dialog, text);
+    await cue('let the cabinet answer');
+    await press(page, button(dialog, 'Override, and release'));
+    await see(dialog, 'daily total to 6');
+    await press(page, button(dialog, 'Override, and release'));
+    for (const text of ['Order o-five~o', 'Dispensed']) await see(page, text);
+  },
+
+  async lapsed(page, bo) {
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-spent~o');
+    await see(page, 'Its one override is used up. If the dose is still needed, it must be ordered again');
+    await find(page, 'Or order id', 'o-old');
+    await see(page, 'It is too late to override it');
+    await lacks(page, 'Override…');
+  },
+
+  async aftermath(page, token) {
+    const banner = page.locator('#banner');
+    await signIn(page, token);
+    await find(page, 'Hospital', 'h018');
+    await see(page, 'at h018');
+    await cue('give up a call to the frozen cabinet');
+    await see(banner, 'Cabinet has answered no call since it fell silent');
+    await press(page, link(banner, 'Review failures'));
+    await see(row(page, 'o-hung'), 'Its call to the cabinet system was not answered in time');
+    await open(page, 'o-hung');
+    await see(page.getByRole('listitem').filter({ hasText: 'Cabinet' }), 'Given up, with no answer');
+    await look(page, 'given-up');
+    await go(page, 'Cell');
+    await see(page.getByRole('row', { name: /^Cabinet/ }), 'One call at a time');
+
+    await cue('let it answer, and close the incident');
+    await banner.getByText('Cabinet').waitFor({ state: 'detached' });
+    await press(page, link(banner, 'Review failures'));
+    await see(row(page, 'o-hung'), 'Recorded as failed');
+    await look(page, 'list-with-incident');
+  },
+
   async retreat(page, bo) {
     const dialog = page.getByRole('dialog');
     await signIn(page, bo);

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -118,6 +119,14 @@ func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, progra
 	event.Door, event.Why = override.Door, override.Why
 	e.trail.File(event, e.trailTime())
 	return receipt
+}
+
+// IsTooOldToOverride reports whether the dates of a rejected task would have an override refused now.
+func (e *Engine) IsTooOldToOverride(first *wire.Task) bool {
+	plan := PlannerOf(e.rules)(first)
+	isOld := func(datedNS int64) bool { return e.checkDate(first.Tenant, datedNS) == TooOld }
+	return isOld(first.AdmittedMs*ondisk.NsPerMS) || !plan.Undated && isOld(plan.DatedNS) ||
+		e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)).Refusal == Expired
 }
 
 // copyConsents keeps nothing of the entry that they came in.

@@ -14,6 +14,8 @@ type Timeline struct {
 	AdmittedAt time.Time `json:"admitted_at"`
 	// Steps has the calls that were or may yet be made, in the order of the rules.
 	Steps []Step `json:"steps"`
+	// Voided has the calls that were sent, proved never to have happened, and were not sent again.
+	Voided []Step `json:"voided,omitempty"`
 	// Waits is in the order that they began.
 	Waits []Wait `json:"waits,omitempty"`
 }
@@ -58,6 +60,7 @@ const (
 	Waiting  = "waiting"
 	Sent     = "sent"
 	Answered = "answered"
+	Voided   = "voided"
 )
 
 var stages = map[wire.Call_Stage]string{
@@ -69,6 +72,9 @@ func (r *Record) Timeline() Timeline {
 	timeline := Timeline{AdmittedAt: time.UnixMicro(r.StampUs).UTC(), Steps: []Step{}}
 	for name, call := range ondisk.CallsOf(&r.Task) {
 		if call.Stage == wire.Call_DROPPED {
+			if call.Voids > 0 {
+				timeline.Voided = append(timeline.Voided, Step{Call: name, System: callid.System(name), Stage: Voided, Voids: call.Voids})
+			}
 			continue
 		}
 		// A new leader's clock may be behind the last one's.

@@ -75,6 +75,7 @@ func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report], 
 	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, r *http.Request) {
 		cmp.Or(own[strings.TrimPrefix(r.URL.Path, Path)], files).ServeHTTP(w, r)
 	})
+	mux.HandleFunc("GET "+Path+"serving", c.serving)
 	mux.Handle("GET "+Path+"data/cell", c.data(c.cell))
 	mux.Handle("GET "+Path+"data/refusals", c.data(c.refusals))
 	mux.Handle(definition.Say("GET "+Path+"data/{task}s/{{tenant}}"), c.data(c.tasks))
@@ -82,7 +83,7 @@ func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report], 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowed := policy
 		for _, member := range c.replicas() {
-			allowed += " " + member.URL() + "/healthz"
+			allowed += " " + member.URL() + Path + "serving"
 		}
 		w.Header().Set("Content-Security-Policy", allowed)
 		w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -27,6 +28,8 @@ type user struct {
 	Incidents  int      `json:"incidents"`
 	// Failures says whose the cell's recent ones are: "own", "others", or "" if this replica can't tell.
 	Failures string `json:"failures"`
+	// FailedAt is the tenant that had the latest of its own, if this replica knows.
+	FailedAt string `json:"failed_at,omitempty"`
 }
 
 type overview struct {
@@ -43,7 +46,7 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 	}
 	u := user{Name: grant.Name, Tenants: grant.Tenants(), MayResolve: grant.Has(access.Resolving)}
 	u.MayCancel = u.MayResolve || grant.Has(access.Submitting)
-	u.Failures = whose(report.Failures, grant.Covers)
+	u.Failures, u.FailedAt = whose(report.Failures, grant.Covers), lastToFail(report.Failures, grant.Covers)
 	for tenant, waiting := range report.Attention {
 		if grant.Covers(tenant) {
 			u.InDoubt, u.Incidents = u.InDoubt+waiting.InDoubt, u.Incidents+waiting.Incidents
@@ -52,19 +55,33 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 	return overview{report, u, report.Version.Text()}, nil
 }
 
-func whose(failures engine.Failures, covers func(tenant string) bool) string {
-	for tenant := range failures.LatestMS {
-		if covers(tenant) {
-			return "own"
+func lastToFail(failures engine.Failures, covers func(tenant string) bool) (last string) {
+	for tenant, ms := range failures.LatestMS {
+		if covers(tenant) && cmp.Or(cmp.Compare(ms, failures.LatestMS[last]), cmp.Compare(tenant, last)) > 0 {
+			last = tenant
 		}
 	}
+	return last
+}
+
+func whose(failures engine.Failures, covers func(tenant string) bool) string {
 	switch {
+	case lastToFail(failures, covers) != "":
+		return "own"
 	case failures.UnknownMS == 0:
 		return "others"
 	case covers(access.AllTenants):
 		return "own"
 	}
 	return ""
+}
+
+// serving is for the pages of other replicas, which look for one to send a person to. It says no more than /readyz tells anybody.
+func (c console) serving(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if report, err := c.watch.Read(); err != nil || !report.Serving {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
 }
 
 type review struct {
@@ -74,13 +91,14 @@ type review struct {
 	// Cancellation is there even if it has not ended the task.
 	Cancellation *record.Signature `json:"cancellation,omitempty"`
 	Override     *review           `json:"override,omitempty"`
+	TooOld       bool              `json:"too_old,omitempty"`
 }
 
 func show(r service.Review) *review {
 	if r.Record == nil {
 		return nil
 	}
-	return &review{r.Record, r.Record.Timeline(), r.Record.Incidents > 0, record.SignatureOf(r.Record.Cancellation), show(service.Review{Record: r.Override})}
+	return &review{r.Record, r.Record.Timeline(), r.Record.Incidents > 0, record.SignatureOf(r.Record.Cancellation), show(service.Review{Record: r.Override}), r.TooOld}
 }
 
 func (c console) task(r *http.Request, grant access.Grant) (any, error) {

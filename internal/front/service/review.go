@@ -18,6 +18,8 @@ type Review struct {
 	Record *record.Record
 	// Override is the last of the task's overrides, or nil.
 	Override *record.Record
+	// TooOld says that the task was rejected, and it is too late to override that.
+	TooOld bool
 }
 
 // Review is for a page that keeps asking, so the trail notes it once a minute. Whoever may resolve
@@ -79,6 +81,7 @@ func (s Service) withSequels(ctx context.Context, grant access.Grant, tenant str
 		for i, task := range tasks {
 			id := task.Id
 			incidents[id], overrides[i] = len(e.IncidentsOf(tenant, id)), nil
+			reviews[i].TooOld = s.isOverridable(task) && e.IsTooOldToOverride(&task.Task)
 			for n := 0; task.Result == engine.Rejected && n < len(s.App.Overridable); n++ {
 				id += engine.OverrideSuffix
 				incidents[id], overrides[i] = len(e.IncidentsOf(tenant, id)), append(overrides[i], e.BeginLookup(tenant, id))

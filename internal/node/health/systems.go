@@ -26,12 +26,14 @@ type System struct {
 	Epoch     uint64 `json:"epoch"`
 	Open      bool   `json:"open"`
 	// Probation says that it was found to be away, and has answered neither a probe nor its calls in doubt.
-	Probation bool   `json:"probation"`
-	Settle    bool   `json:"settle"`
-	Shims     []Shim `json:"shims"`
-	Unsent    int    `json:"unsent"`
-	Awaited   int    `json:"awaited"`
-	InDoubt   int    `json:"in_doubt"`
+	Probation bool `json:"probation"`
+	// Unheard says that it fell silent with calls out, and has replied to none since. It may be back, and have been asked nothing.
+	Unheard bool   `json:"unheard"`
+	Settle  bool   `json:"settle"`
+	Shims   []Shim `json:"shims"`
+	Unsent  int    `json:"unsent"`
+	Awaited int    `json:"awaited"`
+	InDoubt int    `json:"in_doubt"`
 	// Wait runs from a call's entry in the log to its reply's.
 	Wait Waits `json:"wait"`
 }
@@ -44,7 +46,7 @@ type Shim struct {
 	Holds bool `json:"holds"`
 }
 
-func (s System) inTrouble() bool { return !s.Open || s.Probation || s.InDoubt > 0 }
+func (s System) inTrouble() bool { return !s.Open || s.Probation || s.Unheard || s.InDoubt > 0 }
 
 // A row gathers instances into a System. holds has each of their shims.
 type row struct {
@@ -58,6 +60,7 @@ func newRow(label string) *row {
 
 func (r *row) add(s System, shims []string, holder string) {
 	r.Instances++
+	r.Unheard = r.Unheard || s.Unheard
 	r.Open, r.Probation, r.Settle = r.Open && s.Open, r.Probation || s.Probation, r.Settle && s.Settle
 	r.Epoch, r.Unsent, r.Awaited, r.InDoubt = max(r.Epoch, s.Epoch), r.Unsent+s.Unsent, r.Awaited+s.Awaited, r.InDoubt+s.InDoubt
 	for _, shim := range shims {
@@ -112,7 +115,7 @@ func describeInstance(e *engine.Engine, instance engine.Instance, table *config.
 	unanswering := e.Instances().Probing(instance) || epoch.Health.GetProbation() && calls.InDoubt > 0
 	s = System{
 		Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && unanswering, Settle: epoch.Settle,
-		Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
+		Unheard: epoch.Health.GetProbation() && epoch.Health.GetUnheard() > 0, Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
 	}
 	if shims = instance.Listing().Shims; table != nil && len(shims) == 0 {
 		s.Settle, shims = table.Settle, nil

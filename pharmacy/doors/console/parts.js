@@ -98,7 +98,7 @@ async function outlook(order, reasons) {
     const total = order.rejection?.total ?? order.quantity;
     const bounds = { dose_limit: `the daily total would pass ${total}`, interaction: 'it interacts with more than one dose', too_soon: 'it is too soon after more than one dose' };
     return {
-      words: `The patient's doses cannot be read just now, so the override is rejected too if ${reasons.map((reason) => bounds[reason]).join(', or ')}.`,
+      words: `The patient's doses cannot be read just now, so the override is rejected too if ${reasons.map((reason) => bounds[reason]).join(', or ')}. The dose must then be ordered again.`,
       upTo: { dose_limit: total, interaction: 1, too_soon: 1 }, sure: false,
     };
   }

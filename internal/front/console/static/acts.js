@@ -2,7 +2,7 @@
 import { app } from './app.js';
 import { facts, h } from './dom.js';
 import { names } from './names.js';
-import { isUnfinished, mayYetBeStopped, reason, taskHash } from './outcome.js';
+import { isUnfinished, isWaivable, mayYetBeStopped, reason, taskHash } from './outcome.js';
 import { ask, reviewPath, taskPath } from './session.js';
 import { askWhy } from './why.js';
 import { capital } from './words.js';
@@ -22,10 +22,10 @@ import { capital } from './words.js';
 export function acts(review, user) {
   const { record: task, cancellation } = review.override ?? review;
   if (cancellation) return [];
-  const overridable = task.state === 'rejected' && names.overridable.includes(task.reason) && !task.override?.waives.includes(task.reason);
+  const overridable = isWaivable(task);
   const stoppable = overridable || mayYetBeStopped(task);
   return [
-    user.may_resolve && overridable && !review.override && h('button', { id: 'override', class: 'primary', onclick: () => override(review, user) }, 'Override…'),
+    user.may_resolve && overridable && !review.override && !review.too_old && h('button', { id: 'override', class: 'primary', onclick: () => override(review, user) }, 'Override…'),
     user.may_cancel && stoppable && h('button', { id: 'cancel', onclick: () => cancel(review, user) }, `Cancel the ${names.task}…`),
   ];
 }
@@ -89,6 +89,9 @@ async function override(review, user) {
       if (body.review?.override) return overridden(body.review.override.record, user, why);
       const now = await look();
       if (hasLeft()) return undefined;
+      if (shown?.sure && !now?.sure) { // The cell would reject it if more has been found, and a task has only one override.
+        return { words: [h('b', null, 'This cannot be checked again just now. '), 'Nothing was overridden. Try again in a moment.'], tone: 'warn' };
+      }
       if (now?.sure && now.words !== shown?.words) {
         finding.textContent = now.words;
         shown = now;

@@ -88,9 +88,9 @@ function systems(now, live) {
   return rows.length > 0 && table(rows);
 }
 
-function state({ open, probation }) {
+function state({ open, probation, unheard }) {
   if (!open) return badge('bad', 'Out of reach');
-  return probation ? badge('warn', 'One call at a time') : badge('good', 'Open');
+  return probation || unheard ? badge('warn', 'One call at a time') : badge('good', 'Open');
 }
 
 function standing(shim, system) {

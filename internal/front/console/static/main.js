@@ -6,7 +6,7 @@ import { field, h, heading, onSubmit, redraw } from './dom.js';
 import { doubtsPage } from './doubts.js';
 import { incidentsPage } from './incidents.js';
 import { names } from './names.js';
-import { answering, replicaLink } from './peers.js';
+import { replicaLink, serving } from './peers.js';
 import { refusalsPage } from './refusals.js';
 import { ask, poll, session } from './session.js';
 import { taskPage } from './task.js';
@@ -27,7 +27,7 @@ const keptReadings = 120;
 // What the replica last said of its cell, newest last. It fires 'change'.
 const cell = Object.assign(new EventTarget(), { readings: [], answered: false, live: false });
 
-// The other replicas that answer this browser. They are looked for only while this one does not serve.
+// The other replicas that serve this browser. They are looked for only while this one does not serve.
 let peers;
 
 let leavePage = new AbortController();
@@ -72,7 +72,7 @@ function signIn() {
   poll(signal, () => watch(signal));
   poll(signal, async () => {
     const last = cell.readings.at(-1);
-    peers = last && !cell.live ? await answering(last.replicas.filter((r) => r.name !== last.name)) : undefined;
+    peers = last && !cell.live ? await serving(last.replicas.filter((r) => r.name !== last.name)) : undefined;
   });
 }
 
@@ -148,7 +148,7 @@ function warning(answered) {
 
 function elsewhere() {
   if (!peers) return null;
-  if (peers.length === 0) return 'No other replica answers this browser, or it does not trust their certificates.';
+  if (peers.length === 0) return 'No other replica serves this browser, or it does not trust their certificates. Tell the operator.';
   return ['Try this page at ', peers.map((peer, i) => [i > 0 && ', ', replicaLink(peer, 'banner')]), '.'];
 }
 

@@ -9,8 +9,8 @@ import { sentence } from './words.js';
  * @typedef {{state: string, reason: string, admitted_at: string, deferred?: string, overrides?: string,
  *   override?: Partial<Signature> & {waives: string[]}, cancellation?: Signature, [member: string]: any}} Task
  * @typedef {{cause: string, call?: string, system?: string, behind_id?: string}} Wait
- * @typedef {{record: Task, steps: {system: string, stage: string}[], waits?: Wait[],
- *   challenged: boolean, cancellation?: Signature, override?: Review}} Review
+ * @typedef {{record: Task, steps: {system: string, stage: string}[], voided?: {system: string}[], waits?: Wait[],
+ *   challenged: boolean, too_old?: boolean, cancellation?: Signature, override?: Review}} Review
  */
 
 /** @type {(tenant: string, id: string) => string} */
@@ -31,15 +31,24 @@ export const mayYetBeStopped = (task) => isUnfinished(task) && !task.deferred &&
 /** @type {(task: Task) => boolean} */
 export const cameToNothing = (task) => task.state === 'failed' || task.state === 'rejected';
 
+/**
+ * Whether the task was rejected by a check that a person may pass over, and has not.
+ * @type {(task: Task) => boolean}
+ */
+export const isWaivable = (task) => task.state === 'rejected' && names.overridable.includes(task.reason) && !task.override?.waives.includes(task.reason);
+
 /** @type {Record<string, string>} */
 const tones = { in_doubt: 'warn', [names.done]: 'good', rejected: 'warn', failed: 'bad', unexplained: 'bad' };
 
 /** @type {(task: Task) => string} */
 export const stateName = (task) => (task.cancellation ? 'Cancelled' : sentence(task.state));
 
+/** @type {(task: Task) => HTMLElement} */
+export const recordedAs = (task) => h('small', null, `Recorded as ${stateName(task).toLowerCase()}.`);
+
 /** @param {Review} review */
 export function stateBadge({ record, challenged, cancellation, override }) {
-  if (challenged) return badge('bad', 'Has an incident');
+  if (challenged) return [badge('bad', 'Has an incident'), ' ', recordedAs(record)];
   if (override && !override.challenged && cameToNothing(override.record)) return badge('warn', `Override ${stateName(override.record).toLowerCase()}`);
   if (override) return badge('busy', 'Overridden');
   if (cancellation && record.state === 'rejected') return badge('busy', 'Cancelled');
@@ -69,8 +78,16 @@ export function reason(review) {
     return app.rejection(task, link) ?? `The rules turned it down: ${task.reason.replaceAll('_', ' ')}.`;
   }
   if (task.state !== 'failed') return '';
+  if (task.reason === 'deadline') return [failures.deadline, ' ', delay(review)];
   const away = /^(.+)_unavailable$/.exec(task.reason);
   return away ? `The ${away[1]} system was out of reach, or did not answer, until the deadline.` : failures[task.reason] ?? `${sentence(task.reason)}.`;
+}
+
+/** @param {Review} review */
+function delay({ record: task, voided, waits }) {
+  if (voided) return `Its call to the ${voided[0].system} system was not answered in time.`;
+  const last = waits?.at(-1);
+  return last && ['It waited ', waitedFor(last, task, 'reason'), '.'];
 }
 
 /** @param {Review} review */

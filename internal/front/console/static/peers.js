@@ -13,12 +13,12 @@ export const replicaLink = ({ name, url }, place) => h('a', { id: `${place}/${na
 
 /**
  * The browser must find out for itself: a replica that is cut off hears none of its peers, and one
- * that is dead says nothing. The request has no token, and its answer can't be read.
+ * that is dead says nothing. The request has no token.
  * @param {Replica[]} replicas
- * @returns {Promise<Replica[]>} Those that answer.
+ * @returns {Promise<Replica[]>} Those that answer, and say that they serve.
  */
-export async function answering(replicas) {
+export async function serving(replicas) {
   const answers = await Promise.allSettled(replicas.map(({ url }) =>
-    fetch(`${url}/healthz`, { mode: 'no-cors', cache: 'no-store', signal: AbortSignal.timeout(patienceMS) })));
-  return replicas.filter((_, i) => answers[i].status === 'fulfilled');
+    fetch(`${url}/console/serving`, { cache: 'no-store', signal: AbortSignal.timeout(patienceMS) })));
+  return replicas.filter((_, i) => answers[i].status === 'fulfilled' && answers[i].value.ok);
 }

@@ -4,7 +4,7 @@ import { acts, cancellationWaits } from './acts.js';
 import { app } from './app.js';
 import { badge, facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
-import { cameToNothing, mayYetBeStopped, reason, sequel, stateBadge, stateName, taskLink, waitedFor } from './outcome.js';
+import { cameToNothing, isWaivable, mayYetBeStopped, reason, recordedAs, sequel, stateBadge, taskLink, waitedFor } from './outcome.js';
 import { consequence, story, title } from './proof.js';
 import { ask, poll, reviewPath } from './session.js';
 import { duration, moment, number, plural, sentence } from './words.js';
@@ -26,7 +26,7 @@ export function taskPage({ signal, cell, path: [tenant, id] }) {
 
 function standing(review, incidents, known) {
   if (incidents.length === 0) return review && stateBadge(review);
-  return [badge('bad', known ? known.badge : 'Has an incident'), ' ', review && h('small', null, `Recorded as ${stateName(review.record).toLowerCase()}`)];
+  return [badge('bad', known ? known.badge : 'Has an incident'), ' ', review && recordedAs(review.record)];
 }
 
 function proofs(incidents, known) {
@@ -50,8 +50,15 @@ function verdict(review, unchallenged) {
   const undone = unchallenged && !override?.challenged && cameToNothing((override ?? review).record);
   return h('p', { class: `note ${task.state === 'in_doubt' ? 'warn' : ''}` },
     h('b', null, task.state === 'rejected' && 'Rejected. ', reason(review)), ' ', sequel(review),
-    undone && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`],
+    undone && [app.unsuccessful(task), task.state === 'failed' ? ` ${app.afterFailure}` : pastOverriding(review)],
     task.state === 'in_doubt' && h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt'));
+}
+
+function pastOverriding({ record: task, override, cancellation, too_old: tooOld }) {
+  const last = override?.record ?? task;
+  if (cancellation || override?.cancellation || last.cancellation) return null;
+  if (last.override && !isWaivable(last)) return ` Its one override is used up. ${app.afterFailure}`;
+  return tooOld && ` It is too late to override it. ${app.afterFailure}`;
 }
 
 function cancelled({ record: task, cancellation }, unchallenged) {
@@ -70,7 +77,8 @@ function overriding(task) {
 }
 
 function details(review, unchallenged) {
-  const { record: task, steps, waits } = review;
+  const { record: task, waits } = review;
+  const steps = [...review.steps, ...review.voided ?? []];
   return [
     verdict(review, unchallenged), cancelled(review, unchallenged), overriding(task),
     task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),
@@ -91,7 +99,7 @@ function waited(wait, task) {
     h('div', null, `From ${duration(wait.after_us)} after admission it waited `, waitedFor(wait, task, 'wait'), '.'));
 }
 
-const wasSent = (step) => step.stage !== 'planned' && step.stage !== 'waiting';
+const wasSent = (step) => !['planned', 'waiting', 'voided'].includes(step.stage);
 
 function call(step, steps, task, unchallenged) {
   const reply = task.replies[step.call];
@@ -109,6 +117,7 @@ function progress(step, task) {
   return {
     planned: 'Not sent yet.',
     waiting: 'Not sent yet.',
+    voided: 'Given up, with no answer.',
     sent: `${sent}, and not answered yet.`,
     in_doubt: `${sent}. Its reply was lost.`,
     answered: `${sent}, and ${how} ${duration(step.answered_after_us - step.sent_after_us)} later.`,
