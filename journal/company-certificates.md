@@ -35,7 +35,7 @@ We read both files four times a second, and compare their contents. Times of cha
 The table itself is followed too, so neither adopting a certificate nor giving it up needs a restart. A handshake only loads a pointer.
 
 A change is judged once two looks agree. `cat leaf issuer > tls.crt` passes through a file that is a sound certificate with no chain, which clients would refuse.
-That narrows the gap and does not close it: a writer that pauses there for half a second is believed. A leaf alone can't be refused, since a root may have signed it directly.
+That narrows the gap and does not close it: a writer that pauses there for half a second is believed. A leaf alone is not bad in itself, since a root may have signed it directly.
 
 Files that are replaced one after the other are a mismatched pair for a while. That needs no rule of its own: it is a bad pair, and the last good one stays.
 
@@ -49,7 +49,10 @@ in silence over a PEM block that is cut short. So:
 - The leaf is verified with the rest of the file as its roots. That one call covers dates, use and a wrong issuer. It does not go higher, because ordinary chains end in a cross-signature that has expired.
 - One handshake is rehearsed in memory, so we keep no list of the keys that TLS can use.
 
-Names are not checked. Clients may come through a balancer whose name the configuration lacks.
+Which names it has is not checked. Clients may come through a balancer whose name the configuration lacks.
+
+We first judged each pair by itself. An independent model then renewed with the leaf alone, and with no names, and every client failed (N2911). The pair in use is evidence: it shows that this issuer
+is no root, and that there were names. Both renewals are now refused. A chain that is only shorter is not, since dropping a cross-signed root looks the same. A starting node has no such evidence.
 
 A refused pair is judged again at each look, since a certificate may arrive before its first day.
 

@@ -53,6 +53,9 @@ func (c *Company) take(text pairText) (err error) {
 		if fresh, err = text.parse(); err != nil {
 			return err
 		}
+		if err := fresh.mayReplace(c.inUse.Load()); err != nil {
+			return err
+		}
 	}
 	c.inUse.Store(fresh)
 	return nil

@@ -108,9 +108,28 @@ func TestAChainThatIsStillBeingWrittenIsNotTaken(t *testing.T) {
 	first := ca.Issue(keystest.ECDSA)
 	secret := keystest.NewSecret(t, first)
 	company := must(LoadCompany(secret.Files))
-	check(t, os.WriteFile(secret.Cert, []byte(first.Own), 0o600))
+	next := keystest.NewCompany(t).Issue(keystest.ECDSA)
+	secret.Swap(next.Own, next.Key)
 	if company.look(); len(company.inUse.Load().Certificate.Certificate) != 2 {
 		t.Error("the leaf is served alone")
+	}
+}
+
+func TestARenewalMayNotLoseItsChainOrItsNames(t *testing.T) {
+	ca := keystest.NewCompany(t)
+	secret := keystest.NewSecret(t, ca.Issue(keystest.ECDSA))
+	company := must(LoadCompany(secret.Files))
+	next, nameless := ca.Issue(keystest.ECDSA), ca.Issue(keystest.ECDSA, func(c *x509.Certificate) { c.IPAddresses = nil })
+	ca.Issuing = ca.Root
+	direct := ca.Issue(keystest.ECDSA)
+	for i, step := range []struct {
+		chain, key string
+		refused    bool
+	}{{next.Own, next.Key, true}, {nameless.Chain, nameless.Key, true}, {direct.Chain, direct.Key, false}, {direct.Own, direct.Key, false}} {
+		secret.Swap(step.chain, step.key)
+		if company.settle(); company.Refused() != step.refused {
+			t.Errorf("step %d: refused is %v", i, company.Refused())
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type pairText struct{ certFile, keyFile, cert, key string }
 type pair struct {
 	tls.Certificate
 	text pairText
+	// issuer signed the leaf. It is nil if the file has only the leaf.
+	issuer *x509.Certificate
 	// expires is when the certificate does, or the one that signed it if that is sooner.
 	expires time.Time
 }
@@ -128,11 +130,27 @@ func (p *pair) link(rest []*x509.Certificate) error {
 	} else if err != nil {
 		return err
 	}
+	if len(rest) > 0 {
+		p.issuer = paths[0][1]
+	}
 	p.expires = slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	for last := p.Leaf; len(rest) > 0; {
 		next := max(0, slices.IndexFunc(rest, func(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, last.RawIssuer) }))
 		last = rest[next]
 		p.Certificate.Certificate, rest = append(p.Certificate.Certificate, last.Raw), slices.Delete(rest, next, next+1)
+	}
+	return nil
+}
+
+// mayReplace refuses a renewal that lacks what the pair in use shows that clients need.
+func (p *pair) mayReplace(old *pair) error {
+	hasNames := func(c *x509.Certificate) bool { return len(c.DNSNames)+len(c.IPAddresses) > 0 }
+	switch {
+	case old == nil:
+	case hasNames(old.Leaf) && !hasNames(p.Leaf):
+		return fmt.Errorf("%s has no subjectAltName, and the certificate in use has", p.text.certFile)
+	case p.issuer == nil && old.issuer != nil && !bytes.Equal(old.issuer.RawIssuer, old.issuer.RawSubject) && p.Leaf.CheckSignatureFrom(old.issuer) == nil:
+		return fmt.Errorf("%s lacks its chain: add %q, which is no root", p.text.certFile, old.issuer.Subject)
 	}
 	return nil
 }
