@@ -70,3 +70,4 @@ It taints a3's host before it deletes that pod, so that only the anchor brings i
 In both, each pod is a process of user 65532 in an empty root, with its Secret as read-only symbolic links.
 
 The real API server found one fault: after a plain `kubectl apply`, one with `--server-side` was refused, since a claim's template left out its defaults.
+An independent model found another (N2914): a plain apply copies each object into an annotation of at most 256 KiB, which `placement.json` can fill with two cells. So the page always says `--server-side`.

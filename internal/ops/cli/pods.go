@@ -53,7 +53,7 @@ func (p *Program) nextOnKubernetes(cmd *cobra.Command, d *config.Deployment, pod
 }
 
 func (p *Program) applyAndFound(dir string) string {
-	return fmt.Sprintf("kubectl apply -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
+	return fmt.Sprintf("kubectl apply --server-side -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
 }
 
 // handOverCharters spends the right to found the cells, and then prints the Jobs that take its place.
@@ -125,7 +125,7 @@ func (p *Program) renewInPod(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := cluster.DeliverKeys(cmd.Context(), renewed); err != nil {
+	if err := operator.DeliverKeys(cmd.Context(), cluster, renewed); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d certificates.\n", len(renewed))

@@ -41,6 +41,11 @@ func (c *Cluster) renewalObjects(files Files) []object {
 	}
 }
 
+// RenewalOf returns where a node's renewed key goes. No manifest has that entry, so to apply an old one takes no renewal back.
+func (c *Cluster) RenewalOf(node string) (secret, entry string) {
+	return c.nameOf(node), keyOf(keys.RenewedFile("", node))
+}
+
 func (c *Cluster) backupURL() string { return cmp.Or(c.BackupTo, "file://"+c.DataDir()+"/backups") }
 
 // backupObject backs up each minute. With a store it needs no volume, and so no zone. Its two forms

@@ -1,4 +1,4 @@
-package kubernetes
+package operator
 
 import (
 	"bytes"
@@ -16,15 +16,14 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/kubernetes"
 )
 
 // accountDir is where Kubernetes gives a pod its credentials.
 const accountDir = "/var/run/secrets/kubernetes.io/serviceaccount/"
 
-// DeliverKeys runs in a pod, and puts each node's new key in that node's Secret. No manifest names
-// that entry, so to apply an old one takes no renewal back. One failure holds up no other node.
-func (c *Cluster) DeliverKeys(ctx context.Context, renewed map[string][]byte) error {
+// DeliverKeys runs in a pod, and puts each node's new key in that node's Secret. One failure holds up no other node.
+func DeliverKeys(ctx context.Context, cluster *kubernetes.Cluster, renewed map[string][]byte) error {
 	host, port := os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT")
 	if host == "" || port == "" {
 		return errors.New("this is not a pod: KUBERNETES_SERVICE_HOST or KUBERNETES_SERVICE_PORT is not set")
@@ -40,16 +39,17 @@ func (c *Cluster) DeliverKeys(ctx context.Context, renewed map[string][]byte) er
 	api := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}, Timeout: 30 * time.Second}
 	defer api.CloseIdleConnections()
 	for _, node := range slices.Sorted(maps.Keys(renewed)) {
-		url := fmt.Sprintf("https://%s/api/v1/namespaces/%s/secrets/%s", net.JoinHostPort(host, port), c.Namespace, c.nameOf(node))
-		change := object{"data": object{keyOf(keys.RenewedFile("", node)): renewed[node]}}
-		if failed := patch(ctx, api, url, strings.TrimSpace(string(token)), change); failed != nil {
-			err = errors.Join(err, fmt.Errorf("the Secret %s: %w", c.nameOf(node), failed))
+		secret, entry := cluster.RenewalOf(node)
+		url := fmt.Sprintf("https://%s/api/v1/namespaces/%s/secrets/%s", net.JoinHostPort(host, port), cluster.Namespace, secret)
+		change := map[string]any{"data": map[string][]byte{entry: renewed[node]}}
+		if failed := mergePatch(ctx, api, url, strings.TrimSpace(string(token)), change); failed != nil {
+			err = errors.Join(err, fmt.Errorf("the Secret %s: %w", secret, failed))
 		}
 	}
 	return err
 }
 
-func patch(ctx context.Context, api *http.Client, url, token string, change object) error {
+func mergePatch(ctx context.Context, api *http.Client, url, token string, change any) error {
 	body, err := json.Marshal(change)
 	if err != nil {
 		return err
