@@ -49,7 +49,11 @@ func (p *Program) nextOnKubernetes(cmd *cobra.Command, d *config.Deployment, pod
 			cmd.PrintErrf("warning: system %s is on loopback, which in a pod is that pod itself\n", system.Label())
 		}
 	}
-	return fmt.Sprintf("kubectl apply -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
+	return p.applyAndFound(dir)
+}
+
+func (p *Program) applyAndFound(dir string) string {
+	return fmt.Sprintf("kubectl apply --server-side -f %s/\nThen, once: %s found %s --kubernetes | kubectl create -f -", kubernetes.Dir(dir), p.App.Name, dir)
 }
 
 // handOverCharters spends the right to found the cells, and then prints the Jobs that take its place.
@@ -121,7 +125,7 @@ func (p *Program) renewInPod(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := cluster.DeliverKeys(cmd.Context(), renewed); err != nil {
+	if err := operator.DeliverKeys(cmd.Context(), cluster, renewed); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d certificates.\n", len(renewed))

@@ -41,6 +41,11 @@ func (c *Cluster) renewalObjects(files Files) []object {
 	}
 }
 
+// RenewalOf returns where a node's renewed key goes. No manifest has that entry, so to apply an old one takes no renewal back.
+func (c *Cluster) RenewalOf(node string) (secret, entry string) {
+	return c.nameOf(node), keyOf(keys.RenewedFile("", node))
+}
+
 func (c *Cluster) backupURL() string { return cmp.Or(c.BackupTo, "file://"+c.DataDir()+"/backups") }
 
 // backupObject backs up each minute. With a store it needs no volume, and so no zone. Its two forms
@@ -48,7 +53,7 @@ func (c *Cluster) backupURL() string { return cmp.Or(c.BackupTo, "file://"+c.Dat
 func (c *Cluster) backupObject(files Files) object {
 	name, gib := c.nameOf(backup), 0
 	if c.BackupTo == "" {
-		name, gib = name+"-to-volume", c.VolumeGiB*len(c.Deployment.Cells)
+		name, gib = name+"-to-volume", c.VolumeGiB
 	}
 	p := c.newPod(c.labels("chore", name), "100m", "256Mi", "backup", c.folder(), "--to", c.backupURL(), "--every", "1m")
 	p.mount("folder", c.folder(), folderVolume(c.nameOf(backup), append(slices.Collect(maps.Keys(files)), keys.RevokedFile(""))...))
