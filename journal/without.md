@@ -31,7 +31,8 @@ Its route leads to each system's `nobody`, which never has an epoch, so no call 
 - **Moves.** It can't leave or arrive, and its cell's rest can't leave, which would take along a hospital of which the backup has nothing. So `retire` is refused. `balance` sees no load of it.
 - **Cancellations and prescriptions.** It takes none while it waits, so its lost time ends with the cell's, and an order that is dated later is served once the wait is over.
   Until then its rules still see the lost time of before, as they do in any replay.
-- **Positions.** Its replayed orders take their logged positions, which the first replay passed over, and the count of moves from before the jump. A rebuilt rejection's position is a guess among those that the logs skip, and an unread log may have it: see [N2740](bugs/N2740-rebuilt-rejection-shares-a-position.md).
+- **Positions.** Its replayed orders take their logged positions, which the first replay passed over, and the count of moves from before the jump. A rebuilt rejection takes the one that its override skipped for it: see [N2740](bugs/N2740-rebuilt-rejection-shares-a-position.md).
+- **A run that dies.** Whoever it left out waits in the next run too, if only until that run's own late replay: see [N2850](bugs/N2850-interrupted-without-moves-doses.md).
 - **Expiry** goes on, as under a long fence. A forgotten order that owes a bill and has outlived retention refuses the late run until `--whole-since`.
 - **A second restore.** The wait is in the state, so a backup has it. Such a hospital has two lost times, so the cell's replay passes over it, and a late run from the earlier fence follows at once.
   A late run names its wait's mark, so it can never lift a fence that was raised meanwhile.
@@ -41,6 +42,14 @@ Its route leads to each system's `nobody`, which never has an epoch, so no call 
 
 One cell with 6,100 cabinets, on real processes on a starved machine, lost every disk of its replicas and shims with 6,100 orders after its backup. `unfence --without` took 80 s and replayed 6,099.
 The one hospital got 503 while 1,492 orders of the others were served. The late run, given only that log, took 13 s, and the order had its position again. The audit of all 7,810 orders was clean.
+
+## An independent test
+
+An independent model played five restores on real processes, with two cells and four cabinets, and 2,100 to 4,000 orders each through JSON, HL7 and FHIR. Overrides, prescriptions, movements and resends went on throughout.
+They lacked one log, two, or that of the cabinet for the rest. Leaders died between the runs and during the late one. Hospitals moved in the lost time and during the wait, and twice the cell was restored again from a backup of the wait.
+Of 6,199 releases none was doubled, lost, unbilled, uncounted or over a limit, and each kept its position. The only incidents were those of movements from a lost time. Reading found [N2850](bugs/N2850-interrupted-without-moves-doses.md).
+
+Total ordering stays refused. Besides the bill, its orders end in turn, so one that waits in memory would hold up every other hospital's.
 
 ## Wrong guesses
 
