@@ -39,7 +39,7 @@ func TestOnlyItsOwnFileChangesACallsBinding(t *testing.T) {
 }
 
 // These are the figures that the engine has reached. Lower them when a part leaves it.
-const maxEngineLines, maxEngineMethods, maxPartLines = 11_600, 415, 1500
+const maxEngineLines, maxEngineMethods, maxPartLines = 11_600, 402, 1500
 
 func linesOf(p *packages.Package) (lines int) {
 	for _, file := range p.Syntax {
