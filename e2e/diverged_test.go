@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"net/http"
 	"os"
-	"regexp"
 	"sync"
 	"testing"
-	"time"
 
 	"larchfield.example/unidose/once/mllp"
 )
@@ -49,9 +47,6 @@ func TestAReplicaThatDecidesOtherwiseTellsNoClient(t *testing.T) {
 	// It is found out at its next checkpoint, so all the doors are tried at once.
 	disputed, token, hl7 := newOrder("o2", "disputed", "d0003", 1), c.caller.token, c.dialHL7("a5")
 	message := hl7Order(token, disputed)
-	orderedAt, err := time.Parse(time.RFC3339, disputed.OrderedAt)
-	must(t, err)
-	message = regexp.MustCompile(`\d{14}\+0000`).ReplaceAllString(message, orderedAt.Format("20060102150405-0700"))
 	var asking sync.WaitGroup
 	wantNothing := func(door string, ask func() answer) {
 		asking.Go(func() {

@@ -227,9 +227,13 @@ func (s hl7Sender) want(phrase, token string, order history.Request) {
 }
 
 func hl7Order(token string, order history.Request) string {
-	now := time.Now().UTC().Format("20060102150405-0700")
+	orderedAt, err := time.Parse(time.RFC3339, order.OrderedAt)
+	if err != nil {
+		panic(err)
+	}
+	at := orderedAt.Format("20060102150405-0700")
 	return fmt.Sprintf("MSH|^~\\&|cpoe|%s|unidose||%s|%s|RDE^O11^RDE_O11|m1|P|2.5.1\rPID|1||%s\rPV1|1|I|%s\r"+
-		"ORC|NW|%s|||||||%s\rRXE||%s||||||||%d\r", order.Hospital, now, token, order.Patient, order.Cabinet, order.OrderID, now, order.Drug, order.Quantity)
+		"ORC|NW|%s|||||||%s\rRXE||%s||||||||%d\r", order.Hospital, at, token, order.Patient, order.Cabinet, order.OrderID, at, order.Drug, order.Quantity)
 }
 
 func (s hl7Sender) wantFor(phrase, message string) {
