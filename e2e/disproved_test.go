@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +71,6 @@ func TestNobodyIsMisledAboutAnOrderThatFailedOnAWrongWord(t *testing.T) {
 	}
 	want(false, "it has an incident", "order", "--hospital", order.Hospital, "--order-id", order.OrderID, "--patient", order.Patient,
 		"--cabinet", order.Cabinet, "--drug", order.Drug, "--quantity", "2", "--ordered-at", order.OrderedAt)
-	message := regexp.MustCompile(`\d{14}\+0000`).ReplaceAllString(hl7Order(c.caller.token, order), orderedAt.Format("20060102150405-0700"))
-	c.dialHL7("a1").wantFor("a dose may have been released", message)
+	c.dialHL7("a1").want("a dose may have been released", c.caller.token, order)
 	must(t, c.Crashed())
 }
