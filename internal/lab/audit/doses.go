@@ -23,13 +23,13 @@ func (h *hospital) checkDoses(read *answer) {
 			wrong(fmt.Sprintf("lists %q, which released nothing for this patient", dose.OrderID), o)
 		case listed[o]:
 			wrong("lists a dose twice", o)
-		case !sameOrder(doseOf(dose.Request), doseOf(o.fields)), !o.countsFrom().holds(dose.AdmittedAt.UnixMicro()), !o.mayHaveLeft(dose.Quantity, isRead):
+		case !sameOrder(doseOf(dose.Request), doseOf(o.fields)), !o.countsFrom().holds(dose.AdmittedAt.UnixMicro()), !o.mayHaveLeft(dose.Quantity, precedesRead):
 			wrong(fmt.Sprintf("lists the dose as %+v", dose), o)
 		}
 		listed[o] = true
 	}
 	for _, o := range h.dosesOf(ids) {
-		switch due := min(isRead(o), h.recent(o, h.during(read)), o.remains(isRead)); {
+		switch due := min(isRead(o), h.recent(o, h.during(read)), o.remains(precedesRead)); {
 		case due == yes && !listed[o]:
 			wrong("lacks a dose", o)
 		case due == no && listed[o]:

@@ -37,11 +37,6 @@ func (h *hospital) dosesOf(ids kin) (doses []*order) {
 	return doses
 }
 
-// linesBefore says which returns an order finds. Each is on the chart of the id that it names.
-func linesBefore(o *order, ids kin) func(*order) certainty {
-	return func(m *order) certainty { return min(precedes(m, o), ids[m.fields.Patient]) }
-}
-
 func (h *hospital) pastOf(o *order, drug *reply, g gate, ids kin) past {
 	p := past{gate: g, least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
 	for _, dose := range h.dosesOf(ids) {
@@ -49,8 +44,8 @@ func (h *hospital) pastOf(o *order, drug *reply, g gate, ids kin) past {
 		if dose == o || !same && !clashes {
 			continue
 		}
-		counts := min(precedes(dose, o), h.recent(dose, o.admitted), ids[dose.fields.Patient], dose.remains(linesBefore(o, ids)))
-		least, most := dose.left(linesBefore(o, ids))
+		counts := min(precedes(dose, o), h.recent(dose, o.admitted), ids[dose.fields.Patient], dose.remains(before(o)))
+		least, most := dose.left(before(o))
 		if counts == no {
 			continue
 		}
