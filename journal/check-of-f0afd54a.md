@@ -48,7 +48,7 @@ On 0ec55c78 and d6ac93c0, the four `stays` scenarios and five of the seven above
 
 ## The guards of earlier bugs
 
-These are the 128 scripts of the bugs that gave wrong answers, broke promises or stopped a cell. They are kept outside this repository. Of them 118 were played, most on 0ec55c78, and 30 on f0afd54a.
+These are the 128 scripts of the bugs that gave wrong answers, broke promises or stopped a cell. They are kept outside this repository. Of them 118 were played, most on 0ec55c78, and 29 on f0afd54a.
 115 held. So did the 107 controls that were played, all on f0afd54a.
 
 | Case | Result |
