@@ -1,72 +1,79 @@
-# Spares, the ward's features and the engine's split have yet to pass the whole CI
+# Landing spares, the ward's features, the platform and the short manual
 
-The whole of `.ci/run` passed on 1fd82ff7. The branch `healing` (87b2784d) is built on that, and no whole run has passed on it.
+This is where the project stands, and what is left. The work on spares, patients and the engine's split once waited on a branch, since no whole run of CI had passed on it.
 
-```sh
-git fetch journal/healing.bundle healing:healing   # if the branch is gone
-git merge healing
-git rm journal/healing.bundle journal/healing.patch
-```
+## The figures
 
-`healing.patch` is the same change with no history. The bundle also has four branches of trials that were dropped. Once it is merged, keep this page's figures and lessons under another name.
+ecc3a521 and the candidate ran in turn, three times each, on 32 cores of a virtual machine that ran nothing else, with `--skew 1`. Above 3,000 a second the stand-ins' logs were in memory. CPU is the nodes', in µs an order.
+The commits after the candidates change nothing on an ordinary order's path.
 
-## What it has
-
-| Part | State |
-| --- | --- |
-| Events that go by slots, and travel with a move | Ends N2325 and N2463, which 1fd82ff7 still has. Tested by an independent model. |
-| Prescriptions through HL7, FHIR and the console, and `check` | Tested by an independent model, which found N2660 to N2663. Those are mended, as are N2720 and N2721. |
-| Patients, movements and the ledger | No independent test, and no planted bugs |
-| Spares, `balance`, `retire`, `reconcile --logs` | Tested by an independent model, which found N2700 to N2703. Those are mended. |
-| Full disks, B118, B122, B124, the remedies in `status` | Catching up missed its p99 in two runs of six, untraced |
-| `unfence --without`, and a package for restores | No independent test. N2740 is open. `total` refuses it. |
-| Admission by the third engine, and a client with no goroutine for a refused order | A shim's death at 55,000 a second may have got worse: see [falling behind](falling-behind.md) |
-| The engine's split | 11,359 lines and 400 methods before `--without`, against bars of 9,500 and 330. Lower `engine_shape_test.go` to what it logs. |
-
-1fd82ff7 very likely has N2720 and N2721 too, though its known issues lack them and neither was run there. An HL7 or FHIR stop is acknowledged, and does not reach a prescription that was made through JSON. A gap in the clocks can get a punctual dose rejected.
-
-## Mend these first
-
-`race` failed two tests at ea3a04f5, which is before `--without`, the client's change and N2800.
-
-- **`TestEveryRouteHasARuleOfAccess`.** Its table lacks FHIR's `POST MedicationDispense`, `PUT Encounter` and `PUT Patient`. So their access is untested.
-- **`TestAReplicaThatDecidesOtherwiseTellsNoClient`,** not traced. The diverged a5 was wiped and given the usual build. After a snapshot at entry 277 it stopped, since a5's old build had "decided entries 278 to 279".
-  Our guess is that a5 had led, and its digest is in the log. If so 1fd82ff7 may share this.
-
-The interop, browser, outsider, controllers, portable and release steps passed there, with no compiler's profile.
-The first phase last ran at d31690ad, which lacks the split, patients and `--without`. There lint, the models and every planted bug passed, and two fresh seeds failed: N2498 and N2790, both mended. The last commit has had no sweep.
-
-## Left open on the branch
-
-- An undated hold on an id that JSON has cancelled may get AA `no_order`. That too is by reading.
-- A movement is refused if a mapping lacks `{kind}`, though the contract rejects none. One that was admitted before the shim connected needs a person.
-- One of 19 runs of the outsider's `heal-*` scenarios left 159 orders unfinished on starved cores. Its seed has held twice since, but has had no quiet run. Those scenarios are not in CI.
-- A shim on a starved machine never yields to its standby. The outsider draws no full disks, and the simulator no `balance`.
-- `docs/performance.md` and the README still have older builds' figures. The compiler's profile is from before the split.
-
-**Changed tests that no independent model has read:** those in [landing the speed work](landing-national.md); `audit/lives.go`, `serial/dockets.go`, `mayBeForgotten` and `truetime.go`; the checks that seven ward seeds changed;
-two changes to the `heal-*` scenarios after they failed; `onceclient`'s queue tests; the limit in `hl7/cancel_test.go`; the count of admissions during a later replay; N2498's healing.
-
-## The figures of 1fd82ff7
-
-ecc3a521 and 1fd82ff7 ran in turn, three times each, on 32 cores that ran nothing else, with `--skew 1`. CPU is the nodes', in µs an order.
-
-| Row | Figure | ecc3a521 | 1fd82ff7 |
+| Row, at 88a92295 | Figure | ecc3a521 | Candidate |
 | --- | --- | --- | --- |
-| `capacity --rate 3000 --duration 8s` | added p99, ms | 25.0, 16.0, 17.0 | 16.2, 16.6, 19.7 |
-| | CPU | 1,402, 1,226, 1,292 | 1,227, 1,260, 1,439 |
-| `national --cabinets 6100 --cells 3 --rate 65000 --retention 4s --duration 8s`, action logs in memory | served a second | 50,300, 47,100, 34,100 | 65,100, 64,600, 64,900 |
-| | refused | 105,619, 133,838, 236,947 | 6, 35, 31 |
-| | added p99, ms | infinite | 134, 190, 195 |
-| | CPU | 411, 437, 532 | 305, 301, 302 |
-| | cores stolen | 0.1, 0.3, 4.4 | 0.5, 1.4, 1.0 |
+| `capacity --rate 3000`, 6 s | added p99, ms | 22.0, 15.9, 16.1 | 16.4, 15.8, 15.7 |
+| | CPU | 1,214, 1,246, 1,259 | 1,233, 1,222, 1,207 |
+| `national --cabinets 6100 --cells 3 --rate 65000 --retention 4s`, 8 s | served a second | 52,400, 56,200, 54,200 | 65,000 each time |
+| | refused | 97,538, 70,312, 59,867 | 6, 20, 23 |
+| | added p99, ms | infinite | 100, 101, 106 |
+| | CPU | 397, 358, 357 | 298, 300, 294 |
+| | cores stolen | 0.2, 0.2, 1.7 | 0.2, 0.3, 0.8 |
+| `national-leader --cabinets 6100 --rate 50000 --retention 4s`, 6 s | failed | 11,811, 1,981, 247 | none |
+| | added p99, ms | infinite, 3,322, 1,647 | 81, 67, 93 |
+| | the longest wait grew by, ms | | 98, none, 41 |
 
-[Where the time goes](where-the-time-goes.md) has the full size. Its means of measuring are on the branch.
+An earlier set met a starved host in its first two rounds. Only the third round's waits say anything of the builds.
+
+| Row, at 115ed731 | Figure | ecc3a521 | Candidate |
+| --- | --- | --- | --- |
+| `capacity --rate 3000` | added p99, ms | 158, 19.6, 16.2 | 32.8, 19.5, 15.7 |
+| `kill-zone` | added p99.9, ms | 136, 41, 59 | 58, 46, 47 |
+| `capacity --rate 30000` | added p99, ms | infinite, 456, 75 | 166, 120, 37 |
+| | CPU | 329, 241, 227 | 222, 229, 207 |
+| `capacity --rate 15000 --door hl7` | added p99, ms | 10,678, 468, 42 | 172, 153, 31 |
+| | CPU | 1,706, 850, 827 | 618, 627, 622 |
+| `capacity --rate 15000 --door fhir` | added p99, ms | 33,974, 5,356, **39** | 602, 14,724, **69** |
+| | CPU | 2,318, 888, 942 | 669, 862, 763 |
+| `national`, as above | served a second | 18,300, 32,800, 55,900 | 36,500, 30,800, 64,500 |
+| | added p99, ms | infinite | infinite, infinite, 81 |
+| | cores stolen | 14.7, 10.5, 0 | 11.9, 13.8, 0 |
+
+**FHIR's p99 is worse than ecc3a521's,** though it costs less, and that is untraced. The worst FHIR run of each build refused orders, so the manual counts it as infinite.
+
+1fd82ff7, which lacks this work, had 134, 190 and 195 ms on `national`, and 302 µs, on another host. So the better p99 may be the host's. [Where the time goes](where-the-time-goes.md) still holds, and says what stands in the way of 130,000.
+
+## What landing it found
+
+| Bug | Found by | What it was |
+| --- | --- | --- |
+| [N2820](bugs/N2820-ousted-machine-commits-its-ouster.md) | A race that had only been suspected by reading | A handover could forget entries. It was real in 8 seeds of 8. |
+| [N2813](bugs/N2813-a-rest-that-ends-unnoticed.md) | The hunt for another, planted bug | Restarted replicas diverged from their peers. |
+| [N2810](bugs/N2810-a-diverged-leaders-digest.md) | One failure of a real test, which looked like chance | A diverged leader's digest stayed in the log. |
+| N2830 to N2838 | [The first independent test of patients and movements](breaking-patients-and-movements.md) | Nine faults in a part whose own tests all passed |
+| N2740, N2850 | The first one of `unfence --without` | Wrong positions |
+| N2910 to N2914 | [That of the platform](test-of-the-platform.md) | N2910 is open. |
+| [N2811, N2812](bugs/N2811-without-a-new-system.md), [N2814](bugs/N2814-audit-loses-a-return-after-an-unlink.md), N2890 | Fresh seeds | One needless refusal, and three faults of the checkers |
+
+## What is left
+
+- **130,000 orders a second.** No speed work was done in this landing. No run lasted 60 s, five machines were not tried again, and nor was Restate.
+- **N2910.** A restored caller has no log of its callee. It stays fenced until an operator gives `--despite`, and may then repeat a call.
+- **The engine** has 11,575 lines and 402 methods, against bars of 9,500 and 330. Cancellations, about 800 lines, and fences with replays, about 1,100, are the next to leave it.
+- **The product grew,** from 102,322 lines to 129,530.
+- **No sweep of 30,000 seeds was made.** The last commit has had CI's draw, of about 10,000. Of the three draws that were begun, two had a failing seed, so expect more.
+- Three limits are in the manual or the journal, with no test. A resent `DELETE` undoes a newer link. FHIR's search by `prescription` lacks removals and linked ids. `--ordering total` refuses `--without`.
+- The Spin model lacks N2820's rule. The outsider draws no full disks, and the simulator no `balance`. The `heal-*` scenarios were tightened and not run again, and are not in CI.
+- A shim on a starved machine never yields to its standby. A shim's death at 55,000 a second [may have got worse](falling-behind.md).
+- Kubernetes has no manifest for a restore, and no container has run.
+- [The last check](check-of-f0afd54a.md) has what it did not cover. Its case for B131 wants `hl7.md` to cite the section of HL7 that it departs from.
 
 ## What we learned
 
-- Four draws, one of them cut short, had five failing seeds, of which three were faults of the simulator. Only one draw had none.
-  What got a green run was to keep the draw: list a seed that is the simulator's own fault in `open-seeds.txt`, which is no Go file, and mend it on the next branch. 1fd82ff7 lists N2497 so.
-- After a red first phase, run the later steps by themselves before the next whole run.
-- The cores were the limit all along. With CI running, eight pieces of work shared twelve cores at a load of 300, and none finished its sweep. One shared sweep is better than one for each.
-- Trimming Go's build cache broke builds again, and once CI's, by deleting the compiler's profile. Keep its place on the disk free beforehand: it grew by a gigabyte a minute.
+- **Run the real-time steps by themselves before the whole CI.** That found four failures in a quarter of an hour, none of which a whole run would have reached past a failing seed.
+  Two were a test that reads the guide, which the cut had shortened. One was a test that dated its HL7 order apart from its history. One was the install from git, which had no stamp where `-buildvcs` is off.
+- **The watchdog ended two runs that had not hung.** One sweep logged nothing for six minutes on starved cores. The other had a seed that waits out a horizon of 27 simulated minutes, which takes 35 s, and over 360 under the race detector.
+  The first now logs, and the second has five times the patience. The same seeds run without the detector, under the old limit.
+- **A rule that changes in the product must change in the audit too.** N2830 passed 120 seeds with the audit's old rule.
+- A failing seed of the simulator's own check can be listed in `open-seeds.txt`, which keeps the draw. 1fd82ff7 did that. None is listed now.
+- The simulator's step takes over five hours of one core. Beside other work it took 46 minutes, and its draw was out of date before it ended.
+- Go's build cache grows by a gigabyte a minute while several copies are built. To delete only the project's own archives, between runs, is safe.
+
+The four dropped trials of the speed work are in `trials.bundle`: `git fetch journal/trials.bundle 'refs/heads/*:refs/heads/*'`.
