@@ -32,3 +32,21 @@ An independent model, which wrote none of them, read each change against the tes
 ## Not the same test
 
 The row `national-cabinets` fell from 130,000 orders a second to 100,000, like the other rows with a fault, and gained the rule that every order finishes. Its figures can't be compared with earlier ones.
+
+## The last changes
+
+An independent model, which wrote none of them, read these at ab51b95b. It ran nothing. No fault of the product was found, but some checks are looser.
+
+| Test | As strict? | Why, or what it could now miss |
+| --- | --- | --- |
+| `sim/followers.go` | **No** | It has gained exact order with no gap. But it lost "a task's event came twice, with no move or restore". Its list comes from the cells' own logs, and an event's name has its time and result. So a task that tells twice, as at its commit and again at its end, passes as two events. The old check should come back. It also excuses a 410 after a restore and a move, as [events](events.md) says. |
+| `e2e/events_test.go` | **No** | It has gained order, truth, failed orders, and no repeat after a move. But the waiting readers are now stopped, and reads that don't wait fetch the rest. So a waiting read that hangs, or stays empty, after the leader's death or the move would pass. The waiting readers should have to catch up. |
+| `audit/gate.go` | Yes | With one life, and no link, discharge or movement, it is the old check. Lives are covered above. |
+| `audit/prescriptions.go` | Yes, on the old workloads | With movements, `released_after_stop` compares a count that has removals with one that has none. So each removal can hide from that rule one dose that left after a stop. |
+| 916363b0 ([N2814](bugs/N2814-audit-loses-a-return-after-an-unlink.md)), and `audit/movements.go` for N2838 | Yes | Each puts one exact rule in place of another, as the product did. `checkEffect` still demands that a return's id was its dose's, or linked to it, when it came. |
+| `hl7Order` | Yes | Each caller's order has a date, which the message now shares. No assertion changed, and `diverged_test.go` sends the same bytes. |
+| "A void ignores redeliveries" ([N2813](bugs/N2813-a-rest-that-ends-unnoticed.md)) | Yes | The scenario must pass without the bug and fail with it. The random seeds are no longer shown to catch it. By the journal's account, the first draft was wrong and the product was not: [the guide](../docs/operating/doubts.md) allows a void only once the call can no longer arrive. The wait gives that, and the void still follows a later redelivery that billed. The draft is not in git, so its failure was not examined. |
+| 887a6493, the watchdog | Not for time | It is a limit that was raised after a failure, but no seed, assertion or simulated limit changed. The simulator's step plays the same seeds under the old limit. A stall of 6 to 30 minutes that comes only under the race detector would pass, and a hang still fails. The "six minutes" of `docs/testing.md` is untrue of this one command. |
+| `e2e/chain_test.go`: retention, from 20 s to 21 s | Yes | The configuration's own check refuses less than 21 s there. |
+| The same: `ahead` | A little less | The restored callee's went from 1 s to 10 s, and we found no reason recorded. That lengthens its horizon, so one that ends up to 9 s too soon could now pass. No assertion changed. The caller's fell from 5 minutes to 10 s, which loosens nothing. |
+| `outsider/stays`: `cabinet_unavailable` | **No** | It was never allowed, which was more than the guarantees promise. Now any voided call of that order excuses it. So a cell that fails such an order, though it had time and was not overtaken at its bin, would pass. The excuse should need one of those two causes. |
