@@ -62,6 +62,8 @@ An earlier set met a starved host in its first two rounds. Only the third round'
 - Three limits are in the manual or the journal, with no test. A resent `DELETE` undoes a newer link. FHIR's search by `prescription` lacks removals and linked ids. `--ordering total` refuses `--without`.
 - The Spin model lacks N2820's rule. The outsider draws no full disks, and the simulator no `balance`. The `heal-*` scenarios were tightened and not run again, and are not in CI.
 - A shim on a starved machine never yields to its standby. A shim's death at 55,000 a second [may have got worse](falling-behind.md).
+- **Three checks are looser than they were,** as [a second reading](second-reading.md#the-last-changes) found after the last change of code. The simulator's followers no longer notice one task told twice with other contents.
+  `e2e/events_test.go` would pass a waiting read that hangs after a kill. `outsider/stays` takes any void as an excuse for `cabinet_unavailable`. Tighten these first. `docs/testing.md` also gives six minutes for every watch.
 - Kubernetes has no manifest for a restore, and no container has run.
 - [The last check](check-of-f0afd54a.md) has what it did not cover. Its case for B131 wants `hl7.md` to cite the section of HL7 that it departs from.
 
