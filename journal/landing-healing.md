@@ -1,6 +1,6 @@
 # Landing spares, the ward's features, the platform and the short manual
 
-This is where the project stands, and what is left. The work on spares, patients and the engine's split once waited on a branch, since no whole run of CI had passed on it.
+This is where the project stands, and what is left. The whole CI passed on 887a6493, in 2,231 s. The work on spares, patients and the engine's split once waited on a branch, since no whole run of CI had passed on it.
 
 ## The figures
 
@@ -58,7 +58,7 @@ An earlier set met a starved host in its first two rounds. Only the third round'
 - **N2910.** A restored caller has no log of its callee. It stays fenced until an operator gives `--despite`, and may then repeat a call.
 - **The engine** has 11,575 lines and 402 methods, against bars of 9,500 and 330. Cancellations, about 800 lines, and fences with replays, about 1,100, are the next to leave it.
 - **The product grew,** from 102,322 lines to 129,530.
-- **No sweep of 30,000 seeds was made.** The last commit has had CI's draw, of about 10,000. Of the three draws that were begun, two had a failing seed, so expect more.
+- **No sweep of 30,000 seeds was made.** CI's draw of about 10,000 passed. [Another 15,000](last-sweep.md) had **four failing seeds, which are open**.
 - Three limits are in the manual or the journal, with no test. A resent `DELETE` undoes a newer link. FHIR's search by `prescription` lacks removals and linked ids. `--ordering total` refuses `--without`.
 - The Spin model lacks N2820's rule. The outsider draws no full disks, and the simulator no `balance`. The `heal-*` scenarios were tightened and not run again, and are not in CI.
 - A shim on a starved machine never yields to its standby. A shim's death at 55,000 a second [may have got worse](falling-behind.md).
