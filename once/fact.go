@@ -23,6 +23,9 @@ func IsFact(id string) bool { return callid.IsFact(id) }
 // Fact says that the request tells of something that has happened, and so comes by [Server.Report]. Its task has its
 // position from its admission on, never fails, and can't be cancelled. No date is too old for it. See [App.Receive].
 //
+// Its calls are in no order, even under total ordering, and can be deferred whatever their system. So it holds up nobody once it
+// has committed. A call that is put [Call.InOrder] gives that up, and holds its lane for as long as the fact waits.
+//
 // A call is left out if its system's mapping would not send the field that is tagged once:"fact". That raises
 // the incident CALL_not_told. So the rules must Start such a call, and not wait for its reply.
 //
@@ -89,10 +92,17 @@ func (p *Past[R]) Reply(call AnyCall) json.RawMessage { return p.replies[call.Na
 func (p *Past[R]) Note(name string) json.RawMessage { return noteIn(p.notes, name) }
 
 // Earlier returns the tenant's task with that id, or its last override, if that comes before this one and is within
-// the retention. Otherwise it returns nil. It returns [ErrNotYet] while that task may still change its state.
-func Earlier[R any](t *Task, id string) (*Past[R], error) {
+// the retention. Otherwise it returns nil. It returns [ErrNotYet] while that task may still change its state,
+// or lacks the reply to a [ReadOnly] call. It may follow [Task.Commit], and then holds nobody up.
+func Earlier[R any](t *Task, id string) (*Past[R], error) { return earlier[R](t, id, true) }
+
+// EarlierSoFar is [Earlier], but does not wait for the replies to ReadOnly calls which that task makes after it has committed.
+// Rules that find one missing, and need it, must ask Earlier.
+func EarlierSoFar[R any](t *Task, id string) (*Past[R], error) { return earlier[R](t, id, false) }
+
+func earlier[R any](t *Task, id string, withReplies bool) (*Past[R], error) {
 	t.countStep()
-	encoded, ready := t.task.Earlier(id)
+	encoded, ready := t.task.Earlier(id, withReplies)
 	if !ready {
 		return nil, ErrNotYet
 	}

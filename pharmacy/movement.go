@@ -90,12 +90,12 @@ func (m movement) course() string {
 	return m.prescription
 }
 
+// plan names no lane. A movement can wait without end, and the orders behind it there would release doses that get no entry.
 func (m movement) plan(p *once.Plan) {
 	p.Fact(m.OrderId, m.Kind == Taken)
 	p.About(m.patient)
 	p.Dated(time.Unix(0, m.orderedAtNS))
 	chart.Claim(p, m.patient, m.chartedDrug())
-	register.InOrder(p, binLane(m.cabinet, m.drug))
 	courses, patients := m.Prescriptions, m.Patients
 	if m.Kind == Taken {
 		courses, patients = []string{m.course()}, nil
@@ -155,30 +155,34 @@ func (m movement) record(t *once.Task) error {
 		return err
 	}
 	if !drug.Listed && effect == CameOff { // It has left the formulary since.
+		if err := named.awaitListing(t); err != nil {
+			return err
+		}
 		drug.Controlled = named.drug.Controlled
 	}
 	if m.Kind == Wasted && m.Witness == "" && drug.Controlled {
 		t.Raise(noWitness)
 	}
 
-	// 4. Charge or credit it, and register it, side by side.
+	// 4. Register it, and charge or credit it, side by side.
+	isEntered := drug.Controlled && effect != SameDose
+	if register.Expect(t, isEntered); isEntered {
+		register.Start(t, registration{item: m.item(t), Kind: m.Kind})
+	}
 	var cents int64
-	switch isCredited := effect == CameOff && m.Kind == Returned; {
+	switch {
 	case effect == NewDose:
 		cents = drug.PriceCents * m.quantity
-	case isCredited && !named.hasPrice:
-		t.Raise(unknownPrice)
-	case isCredited:
-		cents = -named.drug.PriceCents * m.quantity
+	case effect == CameOff && m.Kind == Returned:
+		if err := named.awaitListing(t); err != nil {
+			return err
+		}
+		if cents = -named.drug.PriceCents * m.quantity; !named.hasPrice {
+			t.Raise(unknownPrice)
+		}
 	}
-	isEntered := drug.Controlled && effect != SameDose
-	billing.Expect(t, cents != 0)
-	register.Expect(t, isEntered)
-	if cents != 0 {
+	if billing.Expect(t, cents != 0); cents != 0 {
 		billing.Start(t, charge{about(t), m.patient, m.drug, cents, m.Kind})
-	}
-	if isEntered {
-		register.Start(t, registration{item: m.item(t), Kind: m.Kind})
 	}
 	return nil
 }
@@ -188,10 +192,11 @@ type pastDose struct {
 	order
 	id string
 	// at is when it began to count.
-	at       time.Time
-	drug     listing
-	hasPrice bool
-	account  *stored.Account
+	at         time.Time
+	admittedAt time.Time
+	drug       listing
+	hasPrice   bool
+	account    *stored.Account
 }
 
 // namedDose returns nil if there is none. A removal that was an order's dose stands for that.
@@ -199,14 +204,14 @@ func (m movement) namedDose(t *once.Task) (*pastDose, error) {
 	if m.OrderId == "" || m.Kind == Taken && once.IsFact(m.OrderId) {
 		return nil, nil
 	}
-	past, err := once.Earlier[order](t, m.OrderId)
+	past, err := once.EarlierSoFar[order](t, m.OrderId)
 	if past != nil && effectIn(past.Note("effect")) == SameDose {
-		past, err = once.Earlier[order](t, m.RemovalsOrderId)
+		past, err = once.EarlierSoFar[order](t, m.RemovalsOrderId)
 	}
 	if past == nil || t.AdmittedAt().Sub(past.AdmittedAt) >= accountLasts {
 		return nil, err
 	}
-	named := &pastDose{order: past.Request, id: past.ID, at: past.AdmittedAt}
+	named := &pastDose{order: past.Request, id: past.ID, at: past.AdmittedAt, admittedAt: past.AdmittedAt}
 	if effectIn(past.Note("effect")) == NewDose {
 		named.at, named.prescription = named.happenedAt(), named.asMovement().course()
 	} else if !saysReleased(past.Reply(cabinet)) {
@@ -218,6 +223,19 @@ func (m movement) namedDose(t *once.Task) (*pastDose, error) {
 		named.account = &stored.Account{AdmittedMs: past.AdmittedAt.UnixMilli()}
 	}
 	return named, err
+}
+
+// awaitListing is for after Commit. A removal counts before it asks the formulary, whose reply may be in doubt for hours.
+// A return of that removal must not hold its patient's chart meanwhile.
+func (d *pastDose) awaitListing(t *once.Task) error {
+	if d.hasPrice {
+		return nil
+	}
+	past, err := once.Earlier[order](t, d.id)
+	if past != nil && past.AdmittedAt.Equal(d.admittedAt) {
+		d.hasPrice = d.drug.UnmarshalJSON(past.Reply(formulary)) == nil
+	}
+	return err
 }
 
 func effectIn(note []byte) string {

@@ -30,7 +30,7 @@ func (c call) bind(request []byte, requestSum uint64) {
 	c.keepForFollowUp(request)
 	in.NoteCall(e.state.NowMs)
 	in.Breaker.Sent(e.state.Ticks)
-	if c.counted.State == outbound.Probing && e.pool.MayDefer(c.spec.system) {
+	if c.counted.State == outbound.Probing && e.pool.MayDeferFor(c.spec.system, c.task.isFact) {
 		in.Breaker.SentDeferredProbe(e.state.Ticks)
 	}
 	vote := batch.Vote{Call: unsafe.String(&id[0], len(id)), Request: request, StaleMs: c.staleMS()}

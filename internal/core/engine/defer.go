@@ -10,14 +10,14 @@ import (
 
 // The settings may mark a system as one whose calls can be deferred. Tasks then pass their
 // point of no return whether or not it is in reach, and those that it keeps waiting are
-// parked: see park.go.
+// parked: see park.go. A fact's calls can be deferred at any system.
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
 	if c.instance().IsNobody() && !c.task.waits() {
 		return false
 	}
-	return c.task.engine.pool.MayDefer(c.spec.system) && !c.hasLane
+	return c.task.engine.pool.MayDeferFor(c.spec.system, c.task.isFact) && !c.hasLane
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have

@@ -15,6 +15,9 @@ import (
 // A fact is a task that tells of something that has happened already. It is admitted as Committed, with its position,
 // so it can't fail or be cancelled, and all later tasks find it in its lanes. Its id tells it from other tasks, even in an action log.
 //
+// Other tasks end a long wait by failing. A fact can't, so once it has let go of its claims it must hold up nobody: its calls join
+// no lane unless its Plan names one, total ordering does not wait for its end, and it waits for a system on the disk.
+//
 // No log has enough to rebuild one. So a restored cell waits for its sender to send it again, and tells the rules that it may be a repeat.
 
 // Recorded is the result of a fact that has succeeded.
@@ -40,14 +43,14 @@ func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan) {
 }
 
 // Earlier returns the task that answers for an id, as an encoded wire.Task, or nothing unless that comes before this one.
-// It waits until that has let go of its state, and has the replies to its harmless calls.
-func (t liveTask) Earlier(id string) (task []byte, ready bool) {
-	if !t.beginClaimStep() {
+// It waits until that has let go of its state and, if so asked, has the replies to its harmless calls.
+func (t liveTask) Earlier(id string, withReplies bool) (task []byte, ready bool) {
+	if !t.beginPlacedStep() {
 		return nil, false
 	}
 	asked := markOfClaim(&planning.Claim{Key: id})
 	if t.engine.pass.readBytes == len(t.bytes(t.readsText)) {
-		if found, settled := t.findEarlier(id); settled {
+		if found, settled := t.findEarlier(id, withReplies); settled {
 			t.keepRead(read{asked, found})
 		}
 	}
@@ -58,9 +61,9 @@ func (t liveTask) Earlier(id string) (task []byte, ready bool) {
 	return task, ready
 }
 
-func (t liveTask) findEarlier(id string) (found []byte, settled bool) {
+func (t liveTask) findEarlier(id string, withReplies bool) (found []byte, settled bool) {
 	e := t.engine
-	if !t.HoldsClaims {
+	if !t.HoldsClaims && !e.pass.commitAsked {
 		t.Misused("the rules read more when they were run again than they had before Commit")
 		return nil, false
 	}
@@ -68,7 +71,7 @@ func (t liveTask) findEarlier(id string) (found []byte, settled bool) {
 	if task.Request == nil || task.Cell == e.cell && (task.Position == 0 || task.Position >= t.Position) {
 		return nil, true
 	}
-	if running := e.named(taskKey{task.Tenant, task.Id}); running.exists() && running.mayLearnMore() {
+	if running := e.named(taskKey{task.Tenant, task.Id}); running.exists() && running.mayLearnMore(withReplies) {
 		t.follow(running)
 		return nil, false
 	}
@@ -76,9 +79,9 @@ func (t liveTask) findEarlier(id string) (found []byte, settled bool) {
 }
 
 // mayLearnMore goes by the saved state alone.
-func (t liveTask) mayLearnMore() bool {
+func (t liveTask) mayLearnMore(withReplies bool) bool {
 	for i := range t.callCount() {
-		if call := t.call(i); call.spec.Harmless && call.unfinished() {
+		if call := t.call(i); withReplies && call.spec.Harmless && call.unfinished() {
 			return true
 		}
 	}

@@ -61,7 +61,7 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 
 // holdupOf follows the task's wait to its cause. Each lane's is found once, and kept in causes.
 func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
-	if first := e.firstTask(); task.isDecided() && task != first && e.state.Settings.GetTotal() {
+	if first := e.firstTask(); task.isDecided() && first.exists() && e.state.Settings.GetTotal() {
 		task = first
 	}
 	if doubt := task.firstDoubt(); doubt.exists() {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/parking"
@@ -43,15 +42,11 @@ func (e *Engine) resumeParked() {
 }
 
 func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
-	unready := func(name string) bool {
-		s := e.pool.System(name)
-		return s != nil && !e.pool.TakesResumed(e.pool.RouteOf(queue.Tenant)[s.Index])
-	}
 	if e.pool.NeedsDistrusted(queue.Tenant) {
 		return false
 	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.
-	return parking.Owed(queue) > 0 && !slices.ContainsFunc(queue.Systems, unready) && e.homes.Stage(queue.Tenant) != wire.Move_FROZEN &&
+	return parking.Owed(queue) > 0 && e.pool.TakesNextOf(queue) && e.homes.Stage(queue.Tenant) != wire.Move_FROZEN &&
 		e.tenants.HasShareLeft(e.tenants.Of(queue.Tenant), (e.Places()+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)
 }
 

@@ -1126,7 +1126,9 @@ type ParkedQueue struct {
 	// The tasks before this place were parked when a fence was lifted.
 	BeforeFence uint64 `protobuf:"varint,5,opt,name=before_fence,json=beforeFence,proto3" json:"before_fence,omitempty"`
 	// The systems that its tasks owe calls to, and the longest call_names and the oldest version that any of them has had.
-	Systems       []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
+	Systems []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
+	// For each of those, the place after the last task that owes it a call. One that is missing stands for the tail.
+	OwedUntil     []uint64 `protobuf:"varint,1410,rep,packed,name=owed_until,json=owedUntil,proto3" json:"owed_until,omitempty"`
 	CallNames     string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
 	OldestVersion uint32   `protobuf:"varint,650,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	// Unless zero, the version of the move that is bringing the tasks, which has copied the
@@ -1209,6 +1211,13 @@ func (x *ParkedQueue) GetBeforeFence() uint64 {
 func (x *ParkedQueue) GetSystems() []string {
 	if x != nil {
 		return x.Systems
+	}
+	return nil
+}
+
+func (x *ParkedQueue) GetOwedUntil() []uint64 {
+	if x != nil {
+		return x.OwedUntil
 	}
 	return nil
 }
@@ -4271,14 +4280,16 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xc9\x02\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xe9\x02\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x03 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\x04R\x04live\x12!\n" +
 	"\fbefore_fence\x18\x05 \x01(\x04R\vbeforeFence\x12\x18\n" +
-	"\asystems\x18\x06 \x03(\tR\asystems\x12\x1d\n" +
+	"\asystems\x18\x06 \x03(\tR\asystems\x12\x1e\n" +
+	"\n" +
+	"owed_until\x18\x82\v \x03(\x04R\towedUntil\x12\x1d\n" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12&\n" +
 	"\x0eoldest_version\x18\x8a\x05 \x01(\rR\roldestVersion\x12\x1a\n" +

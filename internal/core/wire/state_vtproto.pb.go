@@ -554,6 +554,15 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 	if this.OldestVersion != that.OldestVersion {
 		return false
 	}
+	if len(this.OwedUntil) != len(that.OwedUntil) {
+		return false
+	}
+	for i, vx := range this.OwedUntil {
+		vy := that.OwedUntil[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2622,6 +2631,28 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwedUntil) > 0 {
+		var pksize2 int
+		for _, num := range m.OwedUntil {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OwedUntil {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.OldestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestVersion))
@@ -5694,6 +5725,13 @@ func (m *ParkedQueue) SizeVT() (n int) {
 	}
 	if m.OldestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestVersion))
+	}
+	if len(m.OwedUntil) > 0 {
+		l = 0
+		for _, e := range m.OwedUntil {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9807,6 +9845,82 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 1410:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OwedUntil = append(m.OwedUntil, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OwedUntil) == 0 {
+					m.OwedUntil = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OwedUntil = append(m.OwedUntil, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedUntil", wireType)
 			}
 		default:
 			iNdEx = preIndex

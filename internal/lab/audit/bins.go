@@ -33,6 +33,9 @@ func (h *hospital) checkBinOrder(s system) {
 		if o.actions[s] != a || o.sentUS == never {
 			continue // reported as a duplicate, or as never admitted
 		}
+		if o.isMovement() {
+			continue // its entry has a place of its own, which replayBins checks
+		}
 		for _, ahead := range [...]*order{t.last, t.lastRanked} {
 			if ahead != nil && precedes(o, ahead) == yes {
 				h.found.add(Serial, "bin_order", fmt.Sprintf("the %s performed the later order first", s), o, ahead)

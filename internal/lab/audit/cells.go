@@ -91,7 +91,7 @@ func checkFinishingOrder(steps []step, found *findings) {
 	var first *order // of the later orders, the first to be acknowledged
 	for _, s := range slices.Backward(steps) {
 		o := s.order
-		if o == nil {
+		if o == nil || o.isMovement() {
 			continue
 		}
 		overtaken := func(a *answer) bool { return a.record != nil && !a.record.final() && a.StartUS > first.endedUS }
@@ -112,7 +112,8 @@ func checkWholeLogs(logs [systems][]*action, found *findings) {
 			o := a.order
 			// The formulary calls of failed orders are exempt, and an
 			// unfinished order that has released nothing may yet fail.
-			if o.record == nil || o.actions[s] != a || s == formulary && !o.acknowledged() && !o.released() {
+			// A movement's calls have places of their own.
+			if o.record == nil || o.isMovement() || o.actions[s] != a || s == formulary && !o.acknowledged() && !o.released() {
 				continue
 			}
 			route := [2]string{o.record.Cell, a.instance}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -27,6 +26,8 @@ type serialRun struct {
 	*checker
 	machine lone
 	models  map[string]outside.Model
+	// withoutFacts is explained in facts.go.
+	withoutFacts map[string]json.RawMessage
 	// claimed has when each of the current tenant's values was claimed, by tasks in order.
 	claimed map[engine.Claim][]time.Time
 }
@@ -36,6 +37,7 @@ func (c *checker) checkAgainstSerialRun() {
 	for _, system := range c.App.Systems() {
 		s.models[system] = c.Model(system)
 	}
+	s.withoutFacts = c.repliesWithoutFacts()
 	known := c.knownThrough()
 	for _, tasks := range c.acknowledgedByTenant() {
 		s.claimed = map[engine.Claim][]time.Time{}
@@ -167,16 +169,13 @@ func (s *serialRun) perform(t *task, call string, request []byte) ([]byte, error
 	if !sameJSON(request, logged.Request) {
 		return nil, fmt.Errorf("sent %s in its call %s, but sends %s in the serial run. %s", logged.Request, call, request, rulesHint)
 	}
-	reply, err := ask(s.models[callid.System(call)], request)
+	reply, due, err := s.replyTo(logged)
 	if err != nil {
 		return nil, err
 	}
-	var serial, actual members
-	if err := errors.Join(json.Unmarshal(reply, &serial), json.Unmarshal(logged.Reply, &actual)); err != nil {
+	serial, actual, err := decodeReplies(reply, due)
+	if err != nil {
 		return nil, err
-	}
-	if serial["ref"] == nil {
-		delete(actual, "ref")
 	}
 	if !sameMembers(serial, actual) {
 		return nil, fmt.Errorf("got the reply %s to its call %s, but gets %s in the serial run. %s", show(actual), call, show(serial), laneHint)

@@ -60,7 +60,7 @@ func (s *serialRun) checkSystems() {
 		actual := s.Model(system)
 		var reads, writes []outside.Action
 		for _, action := range s.Actions[system] {
-			if !wasPerformed(action) {
+			if !wasPerformed(action) || callid.IsOfFact(action.Call) {
 				continue
 			}
 			_, _ = ask(actual, action.Request) // It was understood when it was performed.

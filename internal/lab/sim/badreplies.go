@@ -162,9 +162,16 @@ func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
 		}
 	}
 	sendersID, _, _ := strings.Cut(task.Id, ondisk.OverrideSuffix)
-	places = append(places, place{task.Tenant + " is " + sendersID, task.HoldsClaims || len(own) > 0 && callid.IsFact(task.Id)})
-	if plan.Names != "" { // A fact waits for the task that it names.
+	places = append(places, place{task.Tenant + " is " + sendersID, task.HoldsClaims})
+	places = append(places, place{task.Tenant + " has the replies of " + sendersID, len(own) > 0 && callid.IsFact(task.Id)})
+	if plan.Names != "" { // A fact waits for the task that it names. It may wait for that one's replies only once it holds nothing.
 		places = append(places, place{task.Tenant + " is " + plan.Names, false})
+		if !task.HoldsClaims {
+			places = append(places, place{task.Tenant + " has the replies of " + plan.Names, false})
+		}
+	}
+	if plan.Fact { // Its calls hold up nobody, and wait for nobody.
+		return places
 	}
 	for i, lane := range plan.Lanes {
 		if flaw, isOwn := own[i]; lane != "" {

@@ -143,6 +143,17 @@ func (f *Forecaster) turnUS(in *instances.Instance) int64 {
 	return f.pool.CallMS(in) * 1000 / firstTurnShare
 }
 
+// NoteUse is for a planned call, once it shows whether its task needs it. It is not for a fact's. Those are deferred, so they make no
+// backlog, and a burst of them would leave an average by which all tasks are refused, and which only admitted tasks can correct.
+func NoteUse(in *instances.Instance, isNeeded, hasFailed bool) {
+	switch {
+	case isNeeded:
+		NoteNeeded(in)
+	case !hasFailed:
+		NoteSkipped(in)
+	}
+}
+
 // NoteNeeded is for a planned call that a task turns out to need.
 func NoteNeeded(in *instances.Instance) { in.Health.SkippedPpm -= in.Health.SkippedPpm / skipSamples }
 

@@ -53,9 +53,29 @@ func (p *Pool) HasRoom(in *Instance) bool {
 		in.AwaitedBytes < maxOutBytes && len(in.Votes) < maxOutBytes
 }
 
+// TakesNextOf reports whether the first task of the queue should be resumed. One system must be ready for it, and none merely busy.
+// A task that needs one which is away then goes to the back of the queue, so those behind it don't wait for that system too.
+func (p *Pool) TakesNextOf(queue *wire.ParkedQueue) bool {
+	anyIsReady := len(queue.Systems) == 0
+	for _, name := range queue.Systems {
+		s := p.System(name)
+		if s == nil {
+			anyIsReady = true // Its tasks will meet a fault.
+			continue
+		}
+		switch in := p.RouteOf(queue.Tenant)[s.Index]; {
+		case p.TakesResumed(in):
+			anyIsReady = true
+		case !p.OutOfReach(in) && !p.RestsFromFacts(in):
+			return false
+		}
+	}
+	return anyIsReady
+}
+
 // TakesResumed reports whether the instance has room for the call of one more task that was parked.
 func (p *Pool) TakesResumed(in *Instance) bool {
-	if in.Breaker.OnProbation() && in.Resumed > 0 {
+	if in.Breaker.OnProbation() && in.Resumed > 0 || p.RestsFromFacts(in) {
 		return false
 	}
 	return p.HasRoom(in) && in.Resumed < in.Breaker.DrainWindow()
@@ -70,14 +90,30 @@ func (p *Pool) MayDefer(s *System) bool {
 	return !p.now.IsTotal() && slices.Contains(p.now.Settings().GetDeferrable(), s.Name)
 }
 
+// MayDeferFor is MayDefer for the call of a task or of a fact. A fact's can be deferred at any system, if the cell has room for that.
+func (p *Pool) MayDeferFor(s *System, isOfFact bool) bool {
+	return isOfFact && p.now.Settings().GetMaxDeferred() > 0 || p.MayDefer(s)
+}
+
+// RestsFromFacts reports whether a system on probation takes no fact's call now, though it may take another. Facts always have
+// one to probe it with, so theirs are spaced as deferred calls are. The tasks that can fail must not wait out those gaps.
+func (p *Pool) RestsFromFacts(in *Instance) bool {
+	return in.Breaker.OnProbation() && !p.MayDefer(in.Of) && !p.deferredProbeIsDue(in)
+}
+
 // Defers reports whether the tasks that wait for the system should be parked now.
 func (p *Pool) Defers(in *Instance) bool {
+	if p.RestsFromFacts(in) {
+		return true
+	}
 	return !p.HasRoom(in) && (p.takesCalls(in) || p.now.IsFenced() || p.now.Ticks() >= in.Breaker.TriedTick()+ReconnectTicks)
 }
 
-// probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
-func (p *Pool) probeIsDue(in *Instance) bool {
-	if in.Breaker.IsResting(p.now.Ticks()) && p.MayDefer(in.Of) {
+func (p *Pool) probeIsDue(in *Instance) bool { return !p.MayDefer(in.Of) || p.deferredProbeIsDue(in) }
+
+// deferredProbeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
+func (p *Pool) deferredProbeIsDue(in *Instance) bool {
+	if in.Breaker.IsResting(p.now.Ticks()) {
 		return false
 	}
 	return in.InDoubt == 0 || in.Breaker.GapIsOver(p.now.Ticks())

@@ -48,9 +48,10 @@ func (qs *Queues) Open(tenant string) *wire.ParkedQueue {
 
 // push returns the task encoded.
 func (qs *Queues) Push(queue *wire.ParkedQueue, task *wire.Task, plan *planning.Plan) []byte {
+	reviewOwed(queue)
 	for name, call := range ondisk.CallsOf(task) {
-		if system := callid.System(name); call.Stage == wire.Call_NEEDED && !slices.Contains(queue.Systems, system) {
-			queue.Systems = append(queue.Systems, system)
+		if call.Stage == wire.Call_NEEDED {
+			noteOwed(queue, callid.System(name))
 		}
 	}
 	encoded, key := wire.Marshal(task), ondisk.ParkedKey(queue.Tenant, queue.Tail)

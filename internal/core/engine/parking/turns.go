@@ -56,6 +56,7 @@ func (qs *Queues) Pop(queue *wire.ParkedQueue) []byte {
 	encoded := qs.table.Get(key)
 	queue.Head++
 	queue.Live = max(queue.Live, queue.Head)
+	reviewOwed(queue)
 	qs.table.Set(key, nil)
 	if queue.Head%ondisk.StubsPerBlock == 0 {
 		qs.table.Set(ondisk.StubsKey(queue.Tenant, place), nil)

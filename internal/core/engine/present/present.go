@@ -41,6 +41,9 @@ func (c *Cell) Settings() *wire.Settings { return *c.settings }
 // IsTotal reports whether all calls are in one order, and not in lanes.
 func (c *Cell) IsTotal() bool { return (*c.settings).GetTotal() }
 
+// IsInLane is told whether a call's plan names a lane for it. Total ordering gives one to every other call, but for a fact's.
+func (c *Cell) IsInLane(isNamed, isOfFact bool) bool { return isNamed || c.IsTotal() && !isOfFact }
+
 // MS is the cell's time, in Unix milliseconds.
 func (c *Cell) MS() int64 { return *c.nowMS }
 

@@ -23,7 +23,7 @@ func (cp *Copier) decodeParked(page *wire.Page) (tasks []*wire.Task, ok bool) {
 		task := &wire.Task{}
 		if task.UnmarshalVT(encoded) != nil || task.Tenant != page.Move.Tenant || !task.Parked || task.EndedMs != 0 || task.Result != "" ||
 			task.HoldsClaims || !cp.Host.CanResume(task) || !ondisk.NamesItsCalls(task) || !ondisk.CarriesItsFirst(task) || len(task.Reads) != len(task.ReadMarks) ||
-			slices.ContainsFunc(task.Calls, isOut) || cp.Now.Settings().GetTotal() && !page.Again {
+			slices.ContainsFunc(task.Calls, isOut) || cp.Now.Settings().GetTotal() && !page.Again && !cp.Host.PlanOf(task).Fact {
 			return nil, false
 		}
 		if !cp.Host.IsPastFailing(task) {
