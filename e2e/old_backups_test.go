@@ -47,6 +47,7 @@ func TestTheBackupsOfEveryReleaseAreRestoredWhole(t *testing.T) {
 					t.Errorf("the order %s got %v", id, got)
 				}
 			}
+			c.wantTheRestoredWard(old)
 			c.wantNothingLeftToApply()
 			c.checkNewOrdersAfterUpgrade(old)
 			c.wantEachPerformedOnce()

@@ -30,6 +30,9 @@ type oldAnswers struct {
 	StoppedAt              time.Time `json:"stopped_at"`
 	// BackedUp counts the first of the orders, which its backup has.
 	BackedUp int `json:"backed_up"`
+	// Ward is what reads of h001 gave before the backup, by path. Waiting has the paths of what had not ended at the stop.
+	Ward    map[string]oldRead
+	Waiting []string
 	// lead is how far the nodes' clocks are ahead.
 	lead time.Duration
 }
@@ -172,6 +175,7 @@ func TestTheCellsOfEveryReleasedFormatOpenWhole(t *testing.T) {
 			c.awaitOldOrder("doubt", client.InDoubt)
 			c.mustRun("reconcile", "--system", "cabinet", "--log", c.cabinetLog())
 			c.awaitOldOrder("doubt", client.Dispensed)
+			c.wantTheOldWard(old)
 
 			for _, o := range old.Orders {
 				if state := o.Record["state"]; state == "pending" || state == "in_doubt" {
@@ -293,7 +297,7 @@ func TestADamagedOldDiskIsGivenUpOnlyIfItsCellCanDoWithoutIt(t *testing.T) {
 func TestTheCheckListsAllThatWouldBeRefusedAtOnce(t *testing.T) {
 	c, _ := openOldCells(t, "12-library-2")
 	dir := c.deployment.Dir
-	c.says(dir, true, "a1: its disk converts from format 12 to 13", "upgrade", "--check")
+	c.says(dir, true, "a1: its disk converts from format 12 to 14", "upgrade", "--check")
 
 	text, err := os.ReadFile(c.deployment.File())
 	must(t, err)

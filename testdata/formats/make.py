@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Fills a small deployment with a released build, and packs it for e2e/upgrade_test.go.
 
-    testdata/formats/make.py EXECUTABLE ARCHIVE
+    testdata/formats/make.py EXECUTABLE ARCHIVE [--spare]
 
 The archive has the deployment's folder as a clean stop left it, and answers.json: the requests
 that the build was sent, and what it said. A build that makes backups leaves one in backups/,
-from before the last few orders. It uses ports 7400 to 7599.
+from before the last few orders. With --spare, a spare holds the name a5. It uses ports 7400 to 7599.
 """
 
 import json
@@ -35,13 +35,16 @@ STAYING, MOVING = "h001", "h002"
 
 
 class Deployment:
-    def __init__(self, executable: str, folder: Path) -> None:
+    def __init__(self, executable: str, folder: Path, has_spare: bool) -> None:
         self.executable, self.folder = executable, folder
-        self.run("init", "--cells", "2", "--hospitals", "2")
+        self.has_spare = has_spare
+        self.run("init", "--cells", "2", "--hospitals", "2", *(["--spares", "1"] if has_spare else []))
         config = folder / "unidose.toml"
         text = config.read_text()
         for key, value in SETTINGS.items():
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text)
+        if has_spare:
+            text = re.sub(r"(?m)^replace_after = .*", 'replace_after = "10s"', text)
         config.write_text(re.sub(r'(?s)(name = "cabinet"\n.*?settle = )true', r"\1false", text, count=1))
         listing = json.loads(self.run("nodes", "--json"))
         self.token: str = listing["token"]
@@ -110,6 +113,72 @@ def back_up(d: Deployment) -> bool:
     return True
 
 
+class Ward:
+    """One hospital's prescriptions, links, discharges and movements."""
+
+    def __init__(self, d: Deployment, stamp: str) -> None:
+        self.d, self.stamp = d, stamp
+        self.stored: list[str] = []
+        self.waiting: list[str] = []
+
+    def put(self, path: str, body: dict[str, Any], status: int = 200) -> None:
+        until(path, lambda: self.d.http(STAYING, "PUT", f"/v1/hospitals/{STAYING}/{path}", body)[0] == status)
+        (self.stored if status == 200 else self.waiting).append(path)
+
+    def order(self, name: str, patient: str, drug: str, status: int = 200, **more: str) -> None:
+        self.put(f"orders/{name}", {"patient": patient, "cabinet": "c-ward", "drug": drug, "quantity": 2, "ordered_at": self.stamp} | more, status)
+
+    def move(self, name: str, kind: str, patient: str, drug: str, status: int = 200, **more: str) -> None:
+        body = {"kind": kind, "patient": patient, "cabinet": "c-ward", "drug": drug, "quantity": 1, "at": self.stamp, "by": "n1"}
+        self.put(f"movements/{name}", body | more, status)
+
+    def prescribe(self, name: str, patient: str, drug: str, **more: int) -> None:
+        end = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 7 * 86400))
+        start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 3600))
+        self.put(f"prescriptions/{name}", {"patient": patient, "drug": drug, "quantity": 2, "start": start, "end": end, "as_of": self.stamp} | more)
+
+    def fill(self) -> None:
+        dated = {"as_of": self.stamp, "why": "the ward asked"}
+        self.prescribe("spaced", "sue", "d0023", every_s=21600)
+        self.order("spaced-1", "sue", "d0023", prescription="spaced")
+        self.prescribe("complete", "cal", "d0023", max_doses=1)
+        self.move("taken", "taken", "cal", "d0023", prescription="complete")
+        for status in ("held", "stopped"):
+            self.prescribe(status, "sam", "d0004")
+            self.put(f"prescriptions/{status}/status", dated | {"status": status})
+        self.put("prescriptions/early/status", dated | {"status": "stopped"})
+        self.prescribe("discharged", "dan", "d0004")
+        self.put("patients/dan/discharges/v1", {"at": self.stamp})
+        self.order("linked-1", "lee", "d0005")
+        self.order("linked-2", "leigh", "d0005")
+        self.put("patients/lee/same-as/leigh", dated)
+        self.put("patients/lee/same-as/lou", dated)
+        until("the unlink", lambda: self.d.http(STAYING, "DELETE", f"/v1/hospitals/{STAYING}/patients/lee/same-as/lou")[0] == 200)
+        self.order("returned-1", "ray", "d0023")
+        self.move("returned", "returned", "ray", "d0023", order_id="returned-1")
+        self.move("unwitnessed", "wasted", "ray", "d0023", order_id="returned-1")
+
+    def answers(self) -> dict[str, Any]:
+        paths = [path.removesuffix("/status") for path in self.stored] + [f"patients/{patient}/doses" for patient in ("cal", "lee", "lou", "ray")]
+        reads = {path: self.d.http(STAYING, "GET", f"/v1/hospitals/{STAYING}/{path}") for path in paths}
+        for _, body in reads.values():
+            body.pop("position", None)  # A read's own.
+        return {path: {"status": status, "body": body} for path, (status, body) in reads.items()}
+
+
+def hand_over(d: Deployment) -> None:
+    """Has the spare of cell a take the name a5, whose machine does not return."""
+    d.stop("a5", number=signal.SIGKILL)
+
+    def has_caught_up() -> bool:
+        d.homes["spare"] = "a-spare1"
+        status = d.http("spare", "GET", "/v1/status")[1]
+        del d.homes["spare"]
+        return bool(status.get("name") == "a5" and status.get("role") != "recovering")
+
+    until("the spare", has_caught_up)
+
+
 def fill(d: Deployment) -> dict[str, Any]:
     now = time.gmtime()
     stamp, hl7_stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", now), time.strftime("%Y%m%d%H%M%S+0000", now)
@@ -169,24 +238,37 @@ def fill(d: Deployment) -> dict[str, Any]:
     d.send_signal("standin-cabinet", signal.SIGCONT)
     until("the incident", lambda: json.loads(d.run("incidents", "--json")))
 
+    ward = Ward(d, stamp)
+    ward.fill()
+    ward_reads = ward.answers()
+    if d.has_spare:
+        hand_over(d)
+
     backed_up = len(sent) if back_up(d) else 0
 
     d.stop("standin-billing")
     place(STAYING, "unbilled", "una", "d0002", 1, "pending")
     until("its dose", lambda: read(STAYING, "patients/una/doses")["doses"])
+    ward.move("unbilled", "taken", "uma", "d0023", 202)
 
     # The cabinet performs this one, and the reply is lost with its shim.
     d.send_signal("standin-cabinet", signal.SIGSTOP)
+    ward.order("doubted", "wes", "d0033", 202)
     place(STAYING, "doubt", "dot", "d0007", 1, "in_doubt")
     d.stop("shim-cabinet", number=signal.SIGKILL)
     d.send_signal("standin-cabinet", signal.SIGCONT)
     d.start("shim-cabinet")
     time.sleep(3)  # An order that came before the shim's new epoch would fail.
+    ward.move("behind-a-doubt", "returned", "wes", "d0033", 202, order_id="doubted")
+    ward.move("in-its-bin", "taken", "bea", "d0033", 202)
     place(STAYING, "after-doubt", "p1", "d0014", 1, "dispensed")
 
     # This one's reply comes when the replicas have gone, so only the shim's journal has it.
     d.send_signal("standin-cabinet", signal.SIGSTOP)
     place(STAYING, "journal", "joe", "d0007", 1, "in_doubt")
+
+    d.stop("standin-formulary")
+    ward.move("unpriced", "taken", "pia", "d0043", 202)
 
     for order in sent:
         order["record"] = read(order["hospital"], "orders/" + order["id"])
@@ -195,6 +277,8 @@ def fill(d: Deployment) -> dict[str, Any]:
     answers = {
         "orders": sent,
         "backed_up": backed_up,
+        "ward": ward_reads,
+        "waiting": ward.waiting,
         "tokens": tokens,
         "incidents": json.loads(d.run("incidents", "--json")),
         "trail": json.loads(d.run("trail", "--hospital", MOVING, "--patient", "ann", "--json")),
@@ -202,7 +286,7 @@ def fill(d: Deployment) -> dict[str, Any]:
     }
 
     # Cell a stops at once. Cell b stops a replica at a time, so its first two miss the last checkpoint.
-    d.stop("a1", "a2", "a3", "a4", "a5")
+    d.stop("a1", "a2", "a3", "a4", "a-spare1" if d.has_spare else "a5")
     for name in ("b1", "b2", "b3", "b4", "b5"):
         d.stop(name)
     d.send_signal("standin-cabinet", signal.SIGCONT)
@@ -217,9 +301,9 @@ def wanted(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return None if Path(member.name).name in ("builds", "markers", "issued.log", "backed-up") else member
 
 
-def main(executable: str, archive: str) -> None:
+def main(executable: str, archive: str, *flags: str) -> None:
     with tempfile.TemporaryDirectory() as temporary:
-        d = Deployment(executable, Path(temporary) / "run")
+        d = Deployment(executable, Path(temporary) / "run", "--spare" in flags)
         try:
             (d.folder / "answers.json").write_text(json.dumps(fill(d), indent=1))
         finally:

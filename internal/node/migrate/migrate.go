@@ -19,7 +19,7 @@ import (
 
 // Format is that of the replicas' disks. Raise it, and add a step, whenever a build stores something
 // that the last release would misread, or would misread something that the last release stored.
-const Format = 13
+const Format = 14
 
 // HasArchive reports whether that format keeps its records as this build does. Backups began with the first such.
 func HasArchive(format int) bool { return format >= 12 }
@@ -33,7 +33,7 @@ type step struct {
 	parts []func(*disk) error
 }
 
-var steps = []step{{7, from7}, {11, from11}, {12, from12}}
+var steps = []step{{7, from7}, {11, from11}, {12, from12}, {13, from13}}
 
 // Table is the engine's stored keys and records, and the archive that is made from them.
 type Table interface {

@@ -14,7 +14,7 @@ import (
 var WithoutArchive = []string{"7", "11"}
 
 // WithBackups names the later ones.
-var WithBackups = []string{"12", "12-library-1", "12-library-2"}
+var WithBackups = []string{"12", "12-library-1", "12-library-2", "13"}
 
 // Releases names every deployment.
 func Releases() []string { return slices.Concat(WithoutArchive, WithBackups) }
