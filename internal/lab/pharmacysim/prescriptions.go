@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/audit"
@@ -13,6 +14,7 @@ import (
 	"larchfield.example/unidose/internal/lab/workload"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
+	"larchfield.example/unidose/pharmacy/stored"
 )
 
 // Prescribing is Workload with most orders under prescriptions, which are changed, held and stopped meanwhile.
@@ -20,8 +22,15 @@ import (
 var Prescribing = func() *workload.Workload {
 	load := *Workload
 	load.Draw, load.Revise, load.ShowDocket, load.AfterReplay = drawPrescribed, drawChange, showPrescription, checkAfterReplay
+	load.Shortens = earlyOf
 	return &load
 }()
+
+func earlyOf(terms []byte) time.Duration {
+	var p stored.Prescription
+	_ = proto.Unmarshal(terms, &p) // The cell has shown them.
+	return time.Duration(p.GetTerms().GetEarlyS()) * time.Second
+}
 
 // prescribed has the drug of each of a patient's prescriptions. The last two interact.
 var prescribed = []string{ControlledDrug, "d0010", "d0011"}

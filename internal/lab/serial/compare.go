@@ -88,7 +88,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
 		return false
 	}
-	if !s.claim(program.Plan(), t.final.AdmittedAt, t.final.Subject.GetLinked()) {
+	if !s.claim(program.Plan(), s.windowsOf(t, program.Plan()), t.final.AdmittedAt, t.final.Subject.GetLinked()) {
 		return false
 	}
 	certain, err := s.setTerms(t, program.Plan())
@@ -137,12 +137,14 @@ func (s *serialRun) firstOf(t *task) []byte {
 }
 
 // claim notes a task's claims. It reports false if nobody can know what the task read.
-func (s *serialRun) claim(plan *engine.Plan, at time.Time, linked []string) (certain bool) {
+func (s *serialRun) claim(plan *engine.Plan, windows []time.Duration, at time.Time, linked []string) (certain bool) {
 	atTheEdge := func(earlier time.Time) bool {
 		// The serial run makes no corrections, so it ends an entry that one has sheltered.
 		age := s.Corrections.Age(earlier.UnixMicro(), at.UnixMicro())
 		inDoubt := s.Longer+s.Shorter > 0 || age < at.Sub(earlier)
-		return inDoubt && s.Window-s.Shorter <= at.Sub(earlier) && age <= s.Window+s.Longer
+		return inDoubt && slices.ContainsFunc(windows, func(window time.Duration) bool {
+			return window-s.Shorter <= at.Sub(earlier) && age <= window+s.Longer
+		})
 	}
 	for _, claim := range plan.Claims {
 		claim.Tag = ""

@@ -45,6 +45,8 @@ type Evidence struct {
 	// WrongBy is how far a cell's time is known to have been off. Longer and Shorter are
 	// how far from the window a history's entry may then have counted.
 	WrongBy, Longer, Shorter time.Duration
+	// Shortens, if set, is that of the workload.
+	Shortens func(terms []byte) time.Duration
 	// Corrections age no entry of a history.
 	Corrections correction.Spans
 

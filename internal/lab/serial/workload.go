@@ -11,6 +11,7 @@ func Audit(load *workload.Workload, run workload.Evidence) (counts map[string]in
 		App: load.App, Actions: run.Actions, Model: func(system string) outside.Model { return load.Model(system, run.Supply) },
 		Settled: run.Stored != nil, Stored: run.Stored, End: run.End, Repeatable: run.Repeatable, Revisions: run.Revisions,
 		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
+		Shortens: load.Shortens,
 	}
 	for _, a := range run.Attempts {
 		if a.Docket != nil {

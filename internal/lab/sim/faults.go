@@ -19,6 +19,9 @@ var replicaFaults = []fault{
 	{name: "replica's disk is rolled back", harm: func(r *replicaNode, over func()) {
 		r.backUp()
 		r.w.later(r.w.spread(ms, time.Second), func() {
+			if len(r.backups) == 0 { // Its machine has erased the disk meanwhile, and the copies with it.
+				r.backUp()
+			}
 			r.swapDisk(oneOf(r.w.random, r.backups...))
 			r.restartLater(over)
 		})

@@ -46,6 +46,8 @@ type Workload struct {
 	ShowDocket func(of Request, reading *wire.DocketReading) (answer any, unsettled bool, err error)
 	// AfterReplay holds a docket against the attempts and the systems' whole logs. It is told if its cell is sure to have been restored, with no revision since.
 	AfterReplay func(of Request, reading *wire.DocketReading, run Evidence, restored bool) error
+	// Shortens returns by how much the rules shorten a history's window, for a task that goes by these terms of a docket.
+	Shortens func(terms []byte) time.Duration
 	// AuditsRepeats says that Audit heeds Evidence.Repeatable.
 	AuditsRepeats bool
 	// Favoured names the systems that faults strike twice as often.
