@@ -50,7 +50,7 @@ func (a *App[R]) Definition() *app.Definition {
 
 func (a *App[R]) define(words app.Words, rules *rules[R]) *app.Definition {
 	return &app.Definition{
-		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
+		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, app.CallsDeferred),
 		Parse: a.parser(words), Same: rules.same, Show: a.shower(), Subject: a.subject, Event: a.eventKinds(), Overridable: a.Overridable,
 		Dockets: a.docketNames(), Doors: rules.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
 		Standins: a.standins(), Openers: a.openers(), Recovery: a.recovery(), Shape: a.shapeOf, Screen: a.screen, Config: a.Config.definition(),

@@ -11,6 +11,9 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 )
 
+// CallsDeferred is what a record says of a parked task, unless its application has words for that.
+const CallsDeferred = "its last calls are deferred"
+
 // Definition is all that the library knows of an application.
 type Definition struct {
 	// Name is that of the binary. It also begins the name of the configuration file and of

@@ -12,6 +12,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 )
@@ -45,7 +46,10 @@ func (r *Record) AppendJSON(to []byte) ([]byte, error) {
 	to = appendText(to, "state", r.State())
 	to = appendText(to, "reason", r.FinalReason())
 	to = appendText(to, "fault", r.Fault)
-	if r.Parked {
+	switch {
+	case r.Parked && callid.IsFact(r.Id): // It may wait for any system, so the application's words may be untrue of it.
+		to = appendText(to, "deferred", app.CallsDeferred)
+	case r.Parked:
 		to = appendText(to, "deferred", r.app.Deferred)
 	}
 	if len(r.Notes) > 0 {
