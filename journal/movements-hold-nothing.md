@@ -10,7 +10,8 @@ Once a fact has let go of its claims, it holds up nobody.
 - It waits for any system on disk, as deferred bills do.
 - It waits for another fact's lookup only after `Commit`.
 
-A checkpoint stores no lanes, since they are planned again on load. So the movements of a format 13 checkpoint leave theirs as they are loaded, and nothing is converted.
+A checkpoint stores no lanes, since they are planned again on load. So the movements of a format 13 checkpoint leave theirs as they are loaded.
+We guessed that nothing need be converted, and a0470668's packed disks refused to open: the engine demands that no task can go on as it is loaded. So the conversion halts a cell that has a fact in flight, and its first entry wakes them all.
 
 ## What else was weighed
 
