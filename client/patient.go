@@ -40,14 +40,28 @@ func (c *Client) Linkage(ctx context.Context, hospital, patient, sameAs string) 
 	return l, err
 }
 
-// Discharge stops each of the patient's prescriptions that starts before at, and cancels each waiting order that is
-// dated before it, whenever those come. It is safe to repeat, and waits as [Client.SetStatus] does.
+// Ending says when and how a visit has ended.
+type Ending struct {
+	At time.Time `json:"at"`
+	// Died stops every prescription that was written before At, whatever its visit and its start.
+	Died bool `json:"died,omitempty"`
+	// Outpatient says that the visit was no inpatient stay. It spares the prescriptions that name another, and their waiting orders.
+	Outpatient bool `json:"outpatient,omitempty"`
+}
+
+// Discharge is [Client.EndVisit] for an inpatient who has left.
 func (c *Client) Discharge(ctx context.Context, hospital, patient, visit string, at time.Time) error {
+	return c.EndVisit(ctx, hospital, patient, visit, Ending{At: at})
+}
+
+// EndVisit stops each of the patient's prescriptions that starts before the ending, or was written for that visit before it.
+// It cancels each waiting order that is dated before it, whenever those come. It is safe to repeat, and waits as [Client.SetStatus] does.
+func (c *Client) EndVisit(ctx context.Context, hospital, patient, visit string, ending Ending) error {
 	type discharged struct {
 		Unsettled bool `json:"unsettled"`
 	}
 	path := patientPath(hospital, patient) + "/discharges/" + url.PathEscape(visit)
-	_, err := onceclient.PutUntil(ctx, c.generic, path, map[string]any{"at": at}, func(d *discharged) bool { return !d.Unsettled })
+	_, err := onceclient.PutUntil(ctx, c.generic, path, ending, func(d *discharged) bool { return !d.Unsettled })
 	return translate(err)
 }
 

@@ -23,6 +23,8 @@ type Terms struct {
 	EveryS   int `json:"every_s,omitempty"`
 	EarlyS   int `json:"early_s,omitempty"`
 	MaxDoses int `json:"max_doses,omitempty"`
+	// Visit, unless empty, is the one that they were written for: see [Client.EndVisit].
+	Visit string `json:"visit,omitempty"`
 }
 
 // PrescriptionStatus says whether doses may be taken under one.

@@ -31,6 +31,8 @@ type DocketRules[T any] struct {
 	Merge func(into Filed[T], change *T) error
 	// Judge says what terms mean to the library.
 	Judge func(Filed[T]) Standing
+	// Spares, which is optional, reports whether a [Narrow] cut-off of that name passes over the tasks under those terms.
+	Spares func(terms *T, cutOff string) bool
 }
 
 // Standing is what a docket's terms mean to the library.
@@ -67,6 +69,7 @@ type AnyDocket interface {
 	table() string
 	judge(*wire.DocketReading) (stops bool, subject string)
 	revise(change []byte, of *wire.DocketReading, now time.Time) (docket.Verdict, error)
+	spares(of *wire.DocketReading, cutOff string) bool
 }
 
 // NewDocket declares a table, which [App.Dockets] must list. T and U are stored as a [State]'s values are.

@@ -24,14 +24,36 @@ type Subjects[R any] struct {
 type Subject struct {
 	// Linked has its other ids, in order.
 	Linked []string
-	// CutOff is the latest of any id that it is, or has been, linked with.
-	CutOff time.Time
+	// AllCutOffs has those of every id that it is, or has been, linked with, the latest last. CutOff is the time of that one.
+	// Of over 256, the oldest are given as one that is Final and has no name.
+	AllCutOffs []CutOff
+	CutOff     time.Time
 }
+
+// A CutOff is an event that cancels the tasks of a subject which are dated before it. A docket's rules may take it for a stop.
+type CutOff struct {
+	Name  string
+	At    time.Time
+	Reach Reach
+}
+
+// Reach says how much a cut-off ends.
+type Reach int32
+
+const (
+	// Usual cancels every task that is dated before the cut-off.
+	Usual = Reach(wire.CutOff_USUAL)
+	// Narrow passes over the tasks that [DocketRules.Spares] says it does.
+	Narrow = Reach(wire.CutOff_NARROW)
+	// Final is Usual to the library. It tells a docket's rules that the subject itself has ended.
+	Final = Reach(wire.CutOff_FINAL)
+)
 
 func subjectOf(standing *wire.Subject) Subject {
 	subject := Subject{Linked: slices.Clone(standing.GetLinked())}
-	if latest := standing.GetLatest(); latest != nil {
-		subject.CutOff = time.Unix(0, latest.AtNs).UTC()
+	for _, cut := range subjects.AllCutOffs(standing) {
+		subject.CutOff = time.Unix(0, cut.AtNs).UTC()
+		subject.AllCutOffs = append(subject.AllCutOffs, CutOff{cut.Name, subject.CutOff, Reach(cut.Reach)})
 	}
 	return subject
 }
@@ -48,8 +70,9 @@ type SubjectChange struct {
 	Other string
 	Undo  bool
 	// CutOff names an event that cancels each task of the subject which is dated before it, whenever that comes.
-	// It is kept for 366 days and a retention. Nothing takes it back, so under one name the latest date holds.
+	// It is kept for two years and a retention. Nothing takes it back, so under one name the latest date holds.
 	CutOff string
+	Reach  Reach
 	// Roles, Dated and Why are as in a [Revision].
 	Roles []Role
 	Dated time.Time
@@ -70,6 +93,8 @@ type Said struct {
 	Dated   time.Time
 	By, Why string
 	Undone  bool
+	// Reach is the widest that a cut-off has been given.
+	Reach Reach
 }
 
 // ChangeSubject is [Docket.Revise] for a subject. A link that would join over 32 ids gets a [*ConflictError].
@@ -78,7 +103,7 @@ func (s *Server[R]) ChangeSubject(ctx context.Context, grant Grant, c SubjectCha
 	if err := cmp.Or(s.MayRevise(grant, c.Tenant, c.Roles...), CheckName(word, c.Key), CheckName("name", cmp.Or(c.Other, c.CutOff))); err != nil {
 		return nil, err
 	}
-	change := wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff})
+	change := wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff, Reach: wire.CutOff_Reach(c.Reach)})
 	return typedSubject(s.host.Service.Revise(ctx, grant, subjectQuery(c.Query), change, c.Dated, c.Why))
 }
 
@@ -102,10 +127,10 @@ func typedSubject(reading *wire.DocketReading, err error) (*SubjectReading, erro
 	}
 	shown := &SubjectReading{Subject: subjectOf(kept), Links: map[string]Said{}, CutOffs: map[string]Said{}, Unsettled: reading.Busy}
 	for _, link := range kept.Links {
-		shown.Links[link.Other] = Said{time.Unix(0, link.AsOfNs).UTC(), link.By, link.Why, link.Undone}
+		shown.Links[link.Other] = Said{Dated: time.Unix(0, link.AsOfNs).UTC(), By: link.By, Why: link.Why, Undone: link.Undone}
 	}
 	for _, cut := range kept.CutOffs {
-		shown.CutOffs[cut.Name] = Said{Dated: time.Unix(0, cut.AtNs).UTC(), By: cut.By, Why: cut.Why}
+		shown.CutOffs[cut.Name] = Said{Dated: time.Unix(0, cut.AtNs).UTC(), By: cut.By, Why: cut.Why, Reach: Reach(cut.Reach)}
 	}
 	return shown, nil
 }
@@ -118,4 +143,14 @@ func (p *program[R]) MatchAs(subject, id string, particulars []string) Match {
 		return app.Match(id, slices.Clone(particulars), app.Subjects.As(p.lend(), subject))
 	}
 	return NoMatch
+}
+
+func (r *rules[R]) Spares(state string, of *wire.DocketReading, cutOff string) bool {
+	defer contain("a docket's rules", nil)
+	return slices.ContainsFunc(r.Dockets, func(d AnyDocket) bool { return d.table() == state && d.spares(of, cutOff) })
+}
+
+func (d *Docket[T, U]) spares(of *wire.DocketReading, cutOff string) bool {
+	terms, err := decodeOrZero[T](of.Terms)
+	return err == nil && d.rules.Spares != nil && d.rules.Spares(terms, cutOff)
 }

@@ -45,6 +45,9 @@ type Discharge struct {
 	Patient  string `json:"patient"`
 	Visit    string `json:"visit"`
 	At       string `json:"at"`
+	// Died stops all that was written before At. Otherwise Outpatient, for a visit that was no inpatient stay, spares what names another.
+	Died       bool `json:"died,omitempty"`
+	Outpatient bool `json:"outpatient,omitempty"`
 }
 
 // Discharged is a discharge as it stands.
@@ -100,7 +103,7 @@ func (l Link) Undoing() (once.SubjectChange, error) {
 func (d Discharge) Change() (once.SubjectChange, error) {
 	at, err := momentOf("at", d.At)
 	return once.SubjectChange{
-		Query: once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"}, CutOff: d.Visit,
+		Query: once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"}, CutOff: d.Visit, Reach: d.reach(),
 		Roles: feedOrPharmacist, Dated: time.Unix(0, at.GetNs()), Why: "the patient was discharged",
 	}, cmp.Or(once.CheckName("patient", d.Patient), once.CheckName("visit", d.Visit), err)
 }
@@ -145,7 +148,7 @@ func (l Link) show(r *once.SubjectReading, err error) (*Linkage, error) {
 	return &Linkage{Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled}, nil
 }
 
-// Discharge stops each of the patient's prescriptions that starts before it, and cancels each waiting order that is
+// Discharge stops the prescriptions that discharge.go says it does, and cancels the waiting orders that are
 // dated before it, whenever those come. It waits and refuses as Change does.
 func (s Service) Discharge(ctx context.Context, grant once.Grant, d Discharge, wait time.Duration) (*Discharged, error) {
 	r, err := s.changePatient(ctx, grant, d.Change, "at", wait)
@@ -204,7 +207,10 @@ func idsOf(patient string, r *once.SubjectReading) []string {
 }
 
 func (d Discharge) show(r *once.SubjectReading) *Discharged {
-	said := r.CutOffs[d.Visit]
+	said, isKept := r.CutOffs[d.Visit]
+	if isKept {
+		d.Died, d.Outpatient = said.Reach == once.Final, said.Reach == once.Narrow
+	}
 	d.At = cmp.Or(textOf(said.Dated), d.At) // One that is older than all that are kept changes nothing.
 	return &Discharged{Discharge: d, By: said.By, Unsettled: r.Unsettled}
 }

@@ -41,6 +41,8 @@ type Terms struct {
 	EveryS   Limit `json:"every_s,omitempty"`
 	EarlyS   int64 `json:"early_s,omitempty"`
 	MaxDoses Limit `json:"max_doses,omitempty"`
+	// Visit, unless empty, is the one that they were written for: see Discharge.
+	Visit string `json:"visit,omitempty"`
 }
 
 // A Limit is none if it is zero. JSON must then leave it out, since a sender's 0 may mean the opposite.
@@ -183,7 +185,7 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 		shown.HeldSinceRestore = r.RestoredAt
 	}
 	if t := r.Terms.Terms; t != nil {
-		shown.Terms = &Terms{t.Patient, t.Drug, t.Quantity, t.Start.Text, t.End.Text, t.AsOf.Text, Limit(t.EveryS), t.EarlyS, Limit(t.MaxDoses)}
+		shown.Terms = &Terms{t.Patient, t.Drug, t.Quantity, t.Start.Text, t.End.Text, t.AsOf.Text, Limit(t.EveryS), t.EarlyS, Limit(t.MaxDoses), t.Visit}
 	}
 	return shown
 }
@@ -212,9 +214,12 @@ func (t *Terms) stored() (*stored.Terms, error) {
 		return nil, &once.FieldError{Field: "early_s", Problem: fmt.Sprintf("must be from 0 to %d, and less than every_s", maxEarlyS)}
 	case maxDoses < 0:
 		return nil, &once.FieldError{Field: "max_doses", Problem: "must be at least 1, or left out"}
+	case t.Visit != "" && once.CheckName("visit", t.Visit) != nil:
+		return nil, once.CheckName("visit", t.Visit)
 	}
 	return &stored.Terms{
 		Patient: t.Patient, Drug: t.Drug, Quantity: t.Quantity, Start: start, End: end, AsOf: asOf, EveryS: everyS, EarlyS: t.EarlyS, MaxDoses: maxDoses,
+		Visit: t.Visit,
 	}, nil
 }
 

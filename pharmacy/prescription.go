@@ -16,7 +16,7 @@ import (
 // This file says what a prescription's messages mean. course.go holds an order against it.
 
 // prescriptions has what the senders have said of each, and the course of doses that it has led to.
-var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf})
+var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf, Spares: outlastsVisit})
 
 type filed = once.Filed[stored.Prescription]
 
@@ -41,15 +41,14 @@ func merge(filed filed, change *stored.Prescription) error {
 	case terms == nil:
 		return nil
 	case held == nil:
-		p.Terms, p.FirstStartNs = terms, terms.Start.Ns
 	case !isItsPatient(terms.Patient) || drugcode.Canonical(terms.Drug) != drugcode.Canonical(held.Drug):
 		return errors.New("that prescription is for another patient or drug; stop it, and give the new one an id of its own")
-	case terms.AsOf.Ns > held.AsOf.Ns:
-		p.Terms = terms
-	case terms.AsOf.Ns == held.AsOf.Ns && !sameTerms(terms, held):
+	case terms.AsOf.Ns == held.AsOf.Ns && !(sameTerms(terms, held) && sameVisit(p, terms)):
 		return errors.New("that prescription has other terms at the same as_of; give a change a later one")
 	}
-	p.FirstStartNs, p.LastEndNs = min(p.FirstStartNs, terms.Start.Ns), max(p.LastEndNs, terms.End.Ns)
+	if err := takeTerms(p, terms); err != nil {
+		return err
+	}
 	p.Discharged = isDischarged(filed) && (p.Discharged || p.Terms != held && held != nil) // New terms may outlast the discharge.
 	return nil
 }
@@ -66,11 +65,6 @@ func outranks(status, other *stored.Status) bool {
 func sameTerms(a, b *stored.Terms) bool {
 	return a.Quantity == b.Quantity && a.Start.Ns == b.Start.Ns && a.End.Ns == b.End.Ns &&
 		a.EveryS == b.EveryS && a.EarlyS == b.EarlyS && a.MaxDoses == b.MaxDoses
-}
-
-// isDischarged goes by its earliest start, so that no later terms can revive it.
-func isDischarged(f filed) bool {
-	return f.Terms.Discharged || f.Terms.Terms != nil && time.Unix(0, f.Terms.FirstStartNs).Before(f.Subject.CutOff)
 }
 
 // statusOf takes a prescription for held if nothing has been said of it since a restore, which may have lost its stop.

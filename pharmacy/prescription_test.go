@@ -90,3 +90,21 @@ func TestBadTermsAreRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestTermsFromBeforeVisitsMatchAResendThatNamesOne(t *testing.T) {
+	terms := &Terms{Patient: "ann", Drug: "d0001", Quantity: 1, Start: minute(5), End: minute(50), AsOf: minute(5)}
+	p := merged(t, Change{Terms: terms})
+	terms.Visit = "stay"
+	r, _ := Change{ID: "rx", Terms: terms}.Revision()
+	if merge(filed{Terms: p}, r.Change) == nil {
+		t.Error("another visit at the same as_of was taken")
+	}
+	first, _ := ParseDate(minute(1))
+	p.Written, p.FirstStartNs = nil, first.UnixNano()
+	if err := errors.Join(merge(filed{Terms: p}, r.Change), merge(filed{Terms: p}, r.Change)); err != nil {
+		t.Error(err)
+	}
+	if !isDischarged(filed{Terms: p, Subject: once.Subject{AllCutOffs: []once.CutOff{{Name: "v", At: first.Add(time.Minute)}}}}) {
+		t.Error("its earliest start is forgotten")
+	}
+}

@@ -20,6 +20,7 @@ func newSimCommand() *cobra.Command {
 		first                           uint64
 		seeds, maxFailures              int
 		trace, crowd, prescribing, ward bool
+		visits                          bool
 		oraclePath                      string
 	)
 	command := &cobra.Command{
@@ -55,6 +56,9 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 			if ward {
 				load = pharmacysim.Ward
 			}
+			if visits {
+				load = pharmacysim.Visits
+			}
 			play := func(seed uint64) sim.Result {
 				result := run(load, seed, story)
 				if oraclePath != "" {
@@ -77,6 +81,7 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 	flags.BoolVar(&crowd, "crowd", false, "place four times the orders, in bursts of up to 300")
 	flags.BoolVar(&prescribing, "prescribing", false, "put most orders under prescriptions, which change meanwhile")
 	flags.BoolVar(&ward, "ward", false, "add links, discharges and movements to --prescribing")
+	flags.BoolVar(&visits, "visits", false, "add visits, deaths and prescriptions that start later to --ward")
 	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command

@@ -95,7 +95,13 @@ func noticeDeed(n pharmacy.Notice) string {
 	case l != nil:
 		return fmt.Sprintf("take %s and %s for one patient, as of %s", l.Patient, l.SameAs, l.AsOf)
 	case d != nil:
-		return fmt.Sprintf("discharge patient %s from visit %s at %s", d.Patient, d.Visit, d.At)
+		how := ""
+		if d.Died {
+			how = ", who has died,"
+		} else if d.Outpatient {
+			how = ", as an outpatient,"
+		}
+		return fmt.Sprintf("discharge patient %s%s from visit %s at %s", d.Patient, how, d.Visit, d.At)
 	case m != nil:
 		return fmt.Sprintf("record %d of %s as %s for patient %s at cabinet %s, at %s, by %q, with %s, of %s",
 			m.Quantity, m.Drug, m.Kind, m.Patient, m.Cabinet, m.At, m.By, strconv.Quote(cmp.Or(m.Witness, "no witness")), cmp.Or(m.OrderID, "no order"))

@@ -421,8 +421,9 @@ paths:
       operationId: dischargePatient
       summary: End a visit
       description: |
-        Role: ordering or pharmacist. It stops each prescription that starts before at, and cancels each waiting order
-        that is dated before it, whenever those come. Nothing takes it back.
+        Role: ordering or pharmacist. It stops each prescription that has ever started before at, and cancels each waiting order
+        that is dated before it, whenever those come. It also stops this visit's prescriptions that were written before at
+        and start later. Nothing takes it back.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Discharge"}}}
@@ -1310,6 +1311,7 @@ components:
         every_s: {type: integer, minimum: 1, maximum: 31622400, description: "Doses must be this many seconds apart, less early_s."}
         early_s: {type: integer, minimum: 0, maximum: 7200, description: "Less than every_s. The daily limit looks back 24 hours less this."}
         max_doses: {type: integer, format: int64, minimum: 1}
+        visit: {$ref: "#/components/schemas/ID"}
     StatusChange:
       type: object
       required: [status, as_of, why]
@@ -1334,6 +1336,7 @@ components:
         every_s: {type: integer, format: int64}
         early_s: {type: integer, format: int64}
         max_doses: {type: integer, format: int64}
+        visit: {$ref: "#/components/schemas/ID"}
         status: {type: string, enum: [active, held, stopped]}
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
@@ -1371,6 +1374,8 @@ components:
       additionalProperties: false
       properties:
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean, description: "It stops every prescription that was written before at, whatever its visit and its start."}
+        outpatient: {type: boolean, description: "The visit was no inpatient stay. Unless the patient died, prescriptions that name another visit are spared, with their waiting orders."}
     Discharged:
       type: object
       required: [hospital, patient, visit, at]
@@ -1379,6 +1384,8 @@ components:
         patient: {$ref: "#/components/schemas/ID"}
         visit: {$ref: "#/components/schemas/ID"}
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean}
+        outpatient: {type: boolean}
         by: {type: string}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
     Patient:

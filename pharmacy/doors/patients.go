@@ -48,13 +48,15 @@ func routePatients(service pharmacy.Service) {
 	})
 	service.Receive("PUT"+discharge, func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
 		var body struct {
-			At string `json:"at"`
+			At         string `json:"at"`
+			Died       bool   `json:"died,omitempty"`
+			Outpatient bool   `json:"outpatient,omitempty"`
 		}
 		d := dischargeIn(r)
 		if err := readIf(service.MayTellOfPatients(grant, d.Hospital), read, &body); err != nil {
 			return nil, err
 		}
-		d.At = body.At
+		d.At, d.Died, d.Outpatient = body.At, body.Died, body.Outpatient
 		shown, err := service.Discharge(r.Context(), grant, d, once.PreferredWait(r))
 		return answerWith(shown, err == nil && shown.Unsettled), err
 	})

@@ -13,7 +13,7 @@ import (
 func ChangePatient(c once.SubjectChange) *wire.Revise {
 	revise := &wire.Revise{
 		Tenant: c.Tenant, State: subjects.Table, Key: c.Key, By: "registrar", What: c.What, Why: c.Why,
-		Change: wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff}),
+		Change: wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff, Reach: wire.CutOff_Reach(c.Reach)}),
 	}
 	if !c.Dated.IsZero() {
 		revise.DatedNs = int64(c.Dated.Sub(time.Unix(0, 0)))

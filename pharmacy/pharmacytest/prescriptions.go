@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -37,8 +38,8 @@ func ShowPrescription(hospital, id string, reading *wire.DocketReading) (*pharma
 	if reading.RestoredMs != 0 {
 		r.RestoredAt = time.UnixMilli(reading.RestoredMs).UTC()
 	}
-	if latest := reading.Subject.GetLatest(); latest != nil {
-		r.Subject.CutOff = time.Unix(0, latest.AtNs)
+	for _, cut := range subjects.AllCutOffs(reading.Subject) {
+		r.Subject.AllCutOffs = append(r.Subject.AllCutOffs, once.CutOff{Name: cut.Name, At: time.Unix(0, cut.AtNs), Reach: once.Reach(cut.Reach)})
 	}
 	err := errors.Join(r.Terms.UnmarshalBinary(reading.Terms), r.Tally.UnmarshalBinary(reading.Tally))
 	shown := pharmacy.ShowPrescription(hospital, id, r)

@@ -70,7 +70,7 @@ func (x Status_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Kind.Descriptor instead.
 func (Status_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2, 0}
+	return file_prescription_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Prescription is what its senders have said. A change has only one of the two parts.
@@ -80,9 +80,11 @@ type Prescription struct {
 	Status *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// The latest end that any of its terms has had, in Unix nanoseconds.
 	LastEndNs int64 `protobuf:"varint,3,opt,name=last_end_ns,json=lastEndNs,proto3" json:"last_end_ns,omitempty"`
-	// The earliest start likewise, and whether a discharge had stopped it when its terms last came.
-	FirstStartNs int64 `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
-	Discharged   bool  `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
+	// One for each visit that its terms have named, in order. Terms of format 13 and before have only the earliest start.
+	Written      []*Written `protobuf:"bytes,572,rep,name=written,proto3" json:"written,omitempty"`
+	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
+	// Whether a discharge had stopped it when its terms last came.
+	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
 	// Only a change has these: see pharmacy.Change.
 	Patients         []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
 	OnlyIfPrescribed bool     `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
@@ -141,6 +143,13 @@ func (x *Prescription) GetLastEndNs() int64 {
 	return 0
 }
 
+func (x *Prescription) GetWritten() []*Written {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
 func (x *Prescription) GetFirstStartNs() int64 {
 	if x != nil {
 		return x.FirstStartNs
@@ -181,6 +190,7 @@ type Terms struct {
 	EveryS        int64                  `protobuf:"varint,7,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
 	EarlyS        int64                  `protobuf:"varint,8,opt,name=early_s,json=earlyS,proto3" json:"early_s,omitempty"`
 	MaxDoses      int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
+	Visit         string                 `protobuf:"bytes,20,opt,name=visit,proto3" json:"visit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +288,74 @@ func (x *Terms) GetMaxDoses() int64 {
 	return 0
 }
 
+func (x *Terms) GetVisit() string {
+	if x != nil {
+		return x.Visit
+	}
+	return ""
+}
+
+// Written has the earliest start and the earliest as_of of all the terms that have named one visit, or none.
+type Written struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Visit         string                 `protobuf:"bytes,1,opt,name=visit,proto3" json:"visit,omitempty"`
+	StartNs       int64                  `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	AsOfNs        int64                  `protobuf:"varint,3,opt,name=as_of_ns,json=asOfNs,proto3" json:"as_of_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_prescription_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Written) GetVisit() string {
+	if x != nil {
+		return x.Visit
+	}
+	return ""
+}
+
+func (x *Written) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *Written) GetAsOfNs() int64 {
+	if x != nil {
+		return x.AsOfNs
+	}
+	return 0
+}
+
 type Status struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Status_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=pharmacy.Status_Kind" json:"kind,omitempty"`
@@ -289,7 +367,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +379,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +392,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2}
+	return file_prescription_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Status) GetKind() Status_Kind {
@@ -349,7 +427,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +439,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +452,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3}
+	return file_prescription_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Moment) GetText() string {
@@ -405,7 +483,7 @@ type Course struct {
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +495,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +508,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4}
+	return file_prescription_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Course) GetDoses() int64 {
@@ -458,17 +536,18 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x93\x02\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xc1\x02\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
-	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12%\n" +
+	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12,\n" +
+	"\awritten\x18\xbc\x04 \x03(\v2\x11.pharmacy.WrittenR\awritten\x12%\n" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
 	"discharged\x12\x1b\n" +
 	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\x12-\n" +
-	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\x93\x02\n" +
+	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\xa9\x02\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -478,7 +557,12 @@ const file_prescription_proto_rawDesc = "" +
 	"\x05as_of\x18\x06 \x01(\v2\x10.pharmacy.MomentR\x04asOf\x12\x17\n" +
 	"\aevery_s\x18\a \x01(\x03R\x06everyS\x12\x17\n" +
 	"\aearly_s\x18\b \x01(\x03R\x06earlyS\x12\x1b\n" +
-	"\tmax_doses\x18\t \x01(\x03R\bmaxDoses\"\x97\x01\n" +
+	"\tmax_doses\x18\t \x01(\x03R\bmaxDoses\x12\x14\n" +
+	"\x05visit\x18\x14 \x01(\tR\x05visit\"T\n" +
+	"\aWritten\x12\x14\n" +
+	"\x05visit\x18\x01 \x01(\tR\x05visit\x12\x19\n" +
+	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x18\n" +
+	"\bas_of_ns\x18\x03 \x01(\x03R\x06asOfNs\"\x97\x01\n" +
 	"\x06Status\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.pharmacy.Status.KindR\x04kind\x12%\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x10.pharmacy.MomentR\x04asOf\x12\x10\n" +
@@ -509,28 +593,30 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
 	(*Terms)(nil),        // 2: pharmacy.Terms
-	(*Status)(nil),       // 3: pharmacy.Status
-	(*Moment)(nil),       // 4: pharmacy.Moment
-	(*Course)(nil),       // 5: pharmacy.Course
+	(*Written)(nil),      // 3: pharmacy.Written
+	(*Status)(nil),       // 4: pharmacy.Status
+	(*Moment)(nil),       // 5: pharmacy.Moment
+	(*Course)(nil),       // 6: pharmacy.Course
 }
 var file_prescription_proto_depIdxs = []int32{
 	2, // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
-	3, // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
-	4, // 2: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	4, // 3: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	4, // 4: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0, // 5: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	4, // 6: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
+	3, // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
+	5, // 3: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	5, // 4: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	5, // 5: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0, // 6: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	5, // 7: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -544,7 +630,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

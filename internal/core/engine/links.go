@@ -166,7 +166,7 @@ func (t liveTask) isCutOff(standing *wire.Subject) bool {
 			return true
 		}
 	}
-	return !programOf(e.rules, t.saved()).Plan().Undated && subjects.CutOffOf(standing, t.datedNS, 0) != nil
+	return e.subjects.CutOffOf(e.rules, t.tenantName(), standing, programOf(e.rules, t.saved()).Plan()) != nil
 }
 
 // lastSettled returns the last position at which a task of one of the ids has acted or been answered. It looks
@@ -224,12 +224,9 @@ func (r linkedRequest) Match(id string, particulars []string) identity.Match {
 }
 
 // cancellationAtAdmission is given the one that has overtaken the request, if any.
-func (e *Engine) cancellationAtAdmission(overtaking *wire.Signature, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
+func (e *Engine) cancellationAtAdmission(tenant string, overtaking *wire.Signature, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
 	if plan.Fact {
 		return nil
 	}
-	if standing == nil || plan.Undated {
-		return overtaking
-	}
-	return cmp.Or(overtaking, subjects.CutOffOf(standing, plan.DatedNS, e.state.NowMs))
+	return cmp.Or(overtaking, e.subjects.CutOffOf(e.rules, tenant, standing, plan))
 }

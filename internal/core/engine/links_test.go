@@ -195,7 +195,7 @@ func TestADischargeCancelsALaterOrderUnderAPrescriptionThatItStops(t *testing.T)
 func TestPatientsAreBounded(t *testing.T) {
 	c := et.New(t)
 	discharge(t, c, "ann")
-	if c.Tick(374 * day); len(docketKeys(c)) > 0 {
+	if c.Tick(740 * day); len(docketKeys(c)) > 0 {
 		t.Errorf("the cell still has %q", docketKeys(c))
 	}
 	for i := range subjects.MaxIDs - 1 {

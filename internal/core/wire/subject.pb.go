@@ -23,7 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Subject is the terms of a subject's docket. A task keeps only the first two fields, which are its standing.
+// once.Reach explains these.
+type CutOff_Reach int32
+
+const (
+	CutOff_USUAL  CutOff_Reach = 0
+	CutOff_NARROW CutOff_Reach = 1
+	CutOff_FINAL  CutOff_Reach = 2
+)
+
+// Enum value maps for CutOff_Reach.
+var (
+	CutOff_Reach_name = map[int32]string{
+		0: "USUAL",
+		1: "NARROW",
+		2: "FINAL",
+	}
+	CutOff_Reach_value = map[string]int32{
+		"USUAL":  0,
+		"NARROW": 1,
+		"FINAL":  2,
+	}
+)
+
+func (x CutOff_Reach) Enum() *CutOff_Reach {
+	p := new(CutOff_Reach)
+	*p = x
+	return p
+}
+
+func (x CutOff_Reach) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CutOff_Reach) Descriptor() protoreflect.EnumDescriptor {
+	return file_subject_proto_enumTypes[0].Descriptor()
+}
+
+func (CutOff_Reach) Type() protoreflect.EnumType {
+	return &file_subject_proto_enumTypes[0]
+}
+
+func (x CutOff_Reach) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CutOff_Reach.Descriptor instead.
+func (CutOff_Reach) EnumDescriptor() ([]byte, []int) {
+	return file_subject_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// Subject is the terms of a subject's docket. A task keeps only linked, latest and earlier, which are its standing.
 type Subject struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All its other ids, in order.
@@ -33,7 +83,9 @@ type Subject struct {
 	// Those that name this id, the undone ones too.
 	Links []*SubjectLink `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	// Its own, the latest last.
-	CutOffs       []*CutOff `protobuf:"bytes,4,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
+	CutOffs []*CutOff `protobuf:"bytes,4,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
+	// The rest of those that latest is the latest of, in order, with no signatures.
+	Earlier       []*CutOff `protobuf:"bytes,20,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +144,13 @@ func (x *Subject) GetLinks() []*SubjectLink {
 func (x *Subject) GetCutOffs() []*CutOff {
 	if x != nil {
 		return x.CutOffs
+	}
+	return nil
+}
+
+func (x *Subject) GetEarlier() []*CutOff {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -180,6 +239,7 @@ type CutOff struct {
 	AtNs          int64                  `protobuf:"varint,2,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
 	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	Reach         CutOff_Reach           `protobuf:"varint,20,opt,name=reach,proto3,enum=unidose.CutOff_Reach" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,12 +302,20 @@ func (x *CutOff) GetWhy() string {
 	return ""
 }
 
+func (x *CutOff) GetReach() CutOff_Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return CutOff_USUAL
+}
+
 // SubjectChange is the change in a Revise of a subject, which has its date and its signature. It has one of the two names.
 type SubjectChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Other         string                 `protobuf:"bytes,1,opt,name=other,proto3" json:"other,omitempty"`
 	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
 	CutOff        string                 `protobuf:"bytes,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Reach         CutOff_Reach           `protobuf:"varint,20,opt,name=reach,proto3,enum=unidose.CutOff_Reach" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,31 +371,46 @@ func (x *SubjectChange) GetCutOff() string {
 	return ""
 }
 
+func (x *SubjectChange) GetReach() CutOff_Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return CutOff_USUAL
+}
+
 var File_subject_proto protoreflect.FileDescriptor
 
 const file_subject_proto_rawDesc = "" +
 	"\n" +
-	"\rsubject.proto\x12\aunidose\"\xa2\x01\n" +
+	"\rsubject.proto\x12\aunidose\"\xcd\x01\n" +
 	"\aSubject\x12\x16\n" +
 	"\x06linked\x18\x01 \x03(\tR\x06linked\x12'\n" +
 	"\x06latest\x18\x02 \x01(\v2\x0f.unidose.CutOffR\x06latest\x12*\n" +
 	"\x05links\x18\x03 \x03(\v2\x14.unidose.SubjectLinkR\x05links\x12*\n" +
-	"\bcut_offs\x18\x04 \x03(\v2\x0f.unidose.CutOffR\acutOffs\"w\n" +
+	"\bcut_offs\x18\x04 \x03(\v2\x0f.unidose.CutOffR\acutOffs\x12)\n" +
+	"\aearlier\x18\x14 \x03(\v2\x0f.unidose.CutOffR\aearlier\"w\n" +
 	"\vSubjectLink\x12\x14\n" +
 	"\x05other\x18\x01 \x01(\tR\x05other\x12\x18\n" +
 	"\bas_of_ns\x18\x02 \x01(\x03R\x06asOfNs\x12\x16\n" +
 	"\x06undone\x18\x03 \x01(\bR\x06undone\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"S\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\"\xab\x01\n" +
 	"\x06CutOff\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05at_ns\x18\x02 \x01(\x03R\x04atNs\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"R\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\x12+\n" +
+	"\x05reach\x18\x14 \x01(\x0e2\x15.unidose.CutOff.ReachR\x05reach\")\n" +
+	"\x05Reach\x12\t\n" +
+	"\x05USUAL\x10\x00\x12\n" +
+	"\n" +
+	"\x06NARROW\x10\x01\x12\t\n" +
+	"\x05FINAL\x10\x02\"\x7f\n" +
 	"\rSubjectChange\x12\x14\n" +
 	"\x05other\x18\x01 \x01(\tR\x05other\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\tR\x06cutOffB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\acut_off\x18\x03 \x01(\tR\x06cutOff\x12+\n" +
+	"\x05reach\x18\x14 \x01(\x0e2\x15.unidose.CutOff.ReachR\x05reachB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_subject_proto_rawDescOnce sync.Once
@@ -341,22 +424,27 @@ func file_subject_proto_rawDescGZIP() []byte {
 	return file_subject_proto_rawDescData
 }
 
+var file_subject_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_subject_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_subject_proto_goTypes = []any{
-	(*Subject)(nil),       // 0: unidose.Subject
-	(*SubjectLink)(nil),   // 1: unidose.SubjectLink
-	(*CutOff)(nil),        // 2: unidose.CutOff
-	(*SubjectChange)(nil), // 3: unidose.SubjectChange
+	(CutOff_Reach)(0),     // 0: unidose.CutOff.Reach
+	(*Subject)(nil),       // 1: unidose.Subject
+	(*SubjectLink)(nil),   // 2: unidose.SubjectLink
+	(*CutOff)(nil),        // 3: unidose.CutOff
+	(*SubjectChange)(nil), // 4: unidose.SubjectChange
 }
 var file_subject_proto_depIdxs = []int32{
-	2, // 0: unidose.Subject.latest:type_name -> unidose.CutOff
-	1, // 1: unidose.Subject.links:type_name -> unidose.SubjectLink
-	2, // 2: unidose.Subject.cut_offs:type_name -> unidose.CutOff
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: unidose.Subject.latest:type_name -> unidose.CutOff
+	2, // 1: unidose.Subject.links:type_name -> unidose.SubjectLink
+	3, // 2: unidose.Subject.cut_offs:type_name -> unidose.CutOff
+	3, // 3: unidose.Subject.earlier:type_name -> unidose.CutOff
+	0, // 4: unidose.CutOff.reach:type_name -> unidose.CutOff.Reach
+	0, // 5: unidose.SubjectChange.reach:type_name -> unidose.CutOff.Reach
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_subject_proto_init() }
@@ -369,13 +457,14 @@ func file_subject_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subject_proto_rawDesc), len(file_subject_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_subject_proto_goTypes,
 		DependencyIndexes: file_subject_proto_depIdxs,
+		EnumInfos:         file_subject_proto_enumTypes,
 		MessageInfos:      file_subject_proto_msgTypes,
 	}.Build()
 	File_subject_proto = out.File

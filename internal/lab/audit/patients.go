@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+
+	"larchfield.example/unidose/internal/lab/history"
 )
 
 // A link or a discharge has no record, so real time places it, as it does a change of a prescription.
@@ -19,7 +21,7 @@ type link struct {
 }
 
 type discharge struct {
-	patient                   string
+	history.Request
 	atUS                      int64
 	sentUS, madeUS, settledUS int64
 }
@@ -44,7 +46,7 @@ func (h *hospital) filePatient(a *answer) {
 	}
 	sentUS, madeUS, settledUS := a.times()
 	if a.Op == opDischarge {
-		h.discharges = append(h.discharges, discharge{a.Request.Patient, parseTime(a.Request.OrderedAt).UnixMicro(), sentUS, madeUS, settledUS})
+		h.discharges = append(h.discharges, discharge{a.Request, parseTime(a.Request.OrderedAt).UnixMicro(), sentUS, madeUS, settledUS})
 		return
 	}
 	ends := [2]string{min(a.Request.Patient, a.Request.SameAs), max(a.Request.Patient, a.Request.SameAs)}
@@ -132,17 +134,17 @@ func (o *order) unreleasedUS() int64 {
 	return us
 }
 
-// dischargedAfter says whether the patient had a discharge later than that moment, all through a period.
+// dischargedSo says whether the patient had a discharge that does something, as the function says, all through a period.
 // One that a link has brought stays, whatever becomes of the link.
-func (h *hospital) dischargedAfter(patient string, momentUS int64, during period) (found certainty) {
+func (h *hospital) dischargedSo(patient string, does func(discharge) certainty, during period) (found certainty) {
 	if len(h.discharges) == 0 {
 		return no
 	}
 	now, ever := h.kinDuring(patient, during), h.kinOf(patient, func(l *link) certainty { return min(maybe, certainly(l.sentUS <= during.toUS)) })
 	for _, d := range h.discharges {
 		switch {
-		case d.atUS <= momentUS || d.sentUS > during.toUS || ever[d.patient] == no:
-		case d.madeUS < during.fromUS && now[d.patient] == yes:
+		case d.sentUS > during.toUS || ever[d.Patient] == no || does(d) == no:
+		case d.madeUS < during.fromUS && now[d.Patient] == yes && does(d) == yes:
 			return yes
 		default:
 			found = maybe
@@ -158,11 +160,11 @@ func certainly(is bool) certainty {
 	return no
 }
 
-// discharged says whether a discharge had stopped the prescription. That goes by the earliest start that it has had.
+// discharged says whether a discharge had stopped the prescription. All the terms that it has had count.
 func (h *hospital) discharged(p *life, during period) (found certainty) {
 	for _, m := range p.messages {
 		if m.Status == "" && m.sentUS <= during.toUS {
-			found = max(found, min(h.dischargedAfter(m.Patient, parseTime(m.Start).UnixMicro(), during), max(maybe, certainly(m.doneUS < during.fromUS))))
+			found = max(found, min(h.dischargedSo(m.Patient, m.isStoppedBy, during), max(maybe, certainly(m.doneUS < during.fromUS))))
 		}
 	}
 	return found
@@ -171,7 +173,7 @@ func (h *hospital) discharged(p *life, during period) (found certainty) {
 // mayBeCutOff reports whether a discharge can have cancelled the order.
 func (h *hospital) mayBeCutOff(o *order) bool {
 	during := period{o.sentUS, o.endedUS}
-	return h.dischargedAfter(o.fields.Patient, parseTime(o.fields.OrderedAt).UnixMicro(), during) != no ||
+	return h.dischargedSo(o.fields.Patient, h.cancels(o), during) != no ||
 		o.fields.Prescription != "" && h.discharged(h.prescription(o.fields.Prescription).lives[0], during) != no
 }
 
@@ -180,12 +182,12 @@ func (h *hospital) checkDischarges(o *order) {
 	if len(h.discharges) == 0 || o.isMovement() || o.sentUS == never {
 		return
 	}
-	datedUS := parseTime(o.fields.OrderedAt).UnixMicro()
-	if h.dischargedAfter(o.fields.Patient, datedUS, period{o.sentUS, o.endedUS}) == yes && (o.actions[cabinet] != nil || o.acknowledged()) {
+	cancels := h.cancels(o)
+	if h.dischargedSo(o.fields.Patient, cancels, period{o.sentUS, o.endedUS}) == yes && (o.actions[cabinet] != nil || o.acknowledged()) {
 		h.found.add(NoGuess, "served_after_discharge", "it is dated before a discharge that was answered before it was sent, and was not cancelled", o)
 	}
 	for _, d := range h.discharges {
-		if o.released() && d.patient == o.fields.Patient && datedUS < d.atUS && d.settledUS < o.unreleasedUS() {
+		if o.released() && d.Patient == o.fields.Patient && cancels(d) == yes && d.settledUS < o.unreleasedUS() {
 			h.found.add(NoGuess, "released_after_discharge", fmt.Sprintf("its dose left after its patient's discharge had got 200 at %d", d.settledUS), o)
 		}
 	}

@@ -43,6 +43,9 @@ type Request struct {
 	// SameAs is a link's, and Visit a discharge's. OrderedAt is then its as_of or its at.
 	SameAs string `json:"same_as,omitempty"`
 	Visit  string `json:"visit,omitempty"`
+	// These two are a discharge's.
+	Died       bool `json:"died,omitempty"`
+	Outpatient bool `json:"outpatient,omitempty"`
 	// After is the cursor of a read of events.
 	After string `json:"after,omitempty"`
 }
@@ -57,6 +60,7 @@ type Change struct {
 	EveryS   int    `json:"every_s,omitempty"`
 	EarlyS   int    `json:"early_s,omitempty"`
 	MaxDoses int    `json:"max_doses,omitempty"`
+	Visit    string `json:"visit,omitempty"`
 	AsOf     string `json:"as_of"`
 	Status   string `json:"status,omitempty"`
 	Why      string `json:"why,omitempty"`

@@ -57,10 +57,8 @@ func drawChange(at workload.Occasion) (workload.Request, *wire.Revise) {
 	}
 	c := change{of: history.Request{Hospital: p.Hospital, Prescription: p.Prescription}}
 	c.AsOf = stamp(oneOf(random, 0, 0, 0, 0, 0, -2*time.Second, 2*at.Ahead+time.Hour))
-	sent := pharmacy.Change{Hospital: p.Hospital, ID: p.Prescription}
 	if c.Status = oneOf(random, "", "", "", "", "", "", "", "", "active", "active", "active", "held", "held", "stopped"); c.Status != "" {
 		c.Why = "it was drawn"
-		sent.Status = &pharmacy.Status{Status: c.Status, AsOf: c.AsOf, Why: c.Why}
 	} else {
 		c.Patient, c.Drug, c.Quantity = p.Patient, p.Drug, oneOf(random, 1, 3, 3)
 		c.Start, c.End = stamp(oneOf(random, -time.Hour, -time.Hour, time.Second)), stamp(300*24*time.Hour)
@@ -69,16 +67,25 @@ func drawChange(at workload.Occasion) (workload.Request, *wire.Revise) {
 		}
 		c.EveryS, c.MaxDoses = oneOf(random, 0, 0, 1, 2, 3), oneOf(random, 0, 0, 2, 5)
 		c.EarlyS = random.IntN(max(1, c.EveryS))
+	}
+	return workload.Request{Tenant: p.Hospital, ID: p.Prescription, Own: c}, c.command()
+}
+
+func (c change) command() *wire.Revise {
+	sent := pharmacy.Change{Hospital: c.of.Hospital, ID: c.of.Prescription}
+	if c.Status != "" {
+		sent.Status = &pharmacy.Status{Status: c.Status, AsOf: c.AsOf, Why: c.Why}
+	} else {
 		sent.Terms = &pharmacy.Terms{
 			Patient: c.Patient, Drug: c.Drug, Quantity: int64(c.Quantity), Start: c.Start, End: c.End, AsOf: c.AsOf,
-			EveryS: pharmacy.Limit(c.EveryS), EarlyS: int64(c.EarlyS), MaxDoses: pharmacy.Limit(c.MaxDoses),
+			EveryS: pharmacy.Limit(c.EveryS), EarlyS: int64(c.EarlyS), MaxDoses: pharmacy.Limit(c.MaxDoses), Visit: c.Visit,
 		}
 	}
 	command, err := pharmacytest.Revise(sent)
 	if err != nil {
 		panic(err)
 	}
-	return workload.Request{Tenant: p.Hospital, ID: p.Prescription, Own: c}, command
+	return command
 }
 
 func showPrescription(of workload.Request, reading *wire.DocketReading) (any, bool, error) {

@@ -17,10 +17,11 @@ import (
 const (
 	// MaxIDs bounds those of one subject, and maxLinks those that name one id.
 	MaxIDs, maxLinks = 32, 64
-	// maxCutOffs are kept for each id. Only the latest has any effect.
+	// maxCutOffs are kept for each id. They are only shown.
 	maxCutOffs = 32
-	// CutOffLasts is how long after its time the retention of a cut-off begins. A link is kept for good.
-	CutOffLasts = 366 * 24 * time.Hour
+	// CutOffLasts is how long after its time the retention of a cut-off begins. It may stop terms that start a year later, and last
+	// for another. A link is kept for good.
+	CutOffLasts = 2 * 366 * 24 * time.Hour
 	forGoodMS   = math.MaxInt64 / 2
 )
 
@@ -51,7 +52,7 @@ func (s *Store) Weigh(r *wire.Revise) (altered []Outcome, refusal string) {
 	case change.UnmarshalVT(r.Change) != nil, r.Key == "", (change.Other == "") == (change.CutOff == ""):
 		return nil, "it is neither a link nor a cut-off"
 	case change.CutOff != "":
-		d.cutOff(r.Key, &wire.CutOff{Name: change.CutOff, AtNs: r.DatedNs, By: r.By, Why: r.Why})
+		d.cutOff(r.Key, &wire.CutOff{Name: change.CutOff, AtNs: r.DatedNs, By: r.By, Why: r.Why, Reach: change.Reach})
 	case change.Other != r.Key:
 		refusal = d.link(r, change)
 	}
@@ -78,23 +79,13 @@ func keptFromMS(subject *wire.Subject) int64 {
 func (d draft) cutOff(id string, cut *wire.CutOff) {
 	subject := d.of(id)
 	hasName := func(other *wire.CutOff) bool { return other.Name == cut.Name }
-	if i := slices.IndexFunc(subject.CutOffs, hasName); i >= 0 && subject.CutOffs[i].AtNs >= cut.AtNs {
-		return
+	share(subject, append(AllCutOffs(subject), cut))
+	if i := slices.IndexFunc(subject.CutOffs, hasName); i >= 0 {
+		cut = summed(subject.CutOffs[i], cut)
 	}
 	all := append(slices.DeleteFunc(subject.CutOffs, hasName), cut)
 	slices.SortFunc(all, compareCutOffs)
-	subject.CutOffs, subject.Latest = all[max(0, len(all)-maxCutOffs):], later(subject.Latest, cut)
-}
-
-func compareCutOffs(a, b *wire.CutOff) int {
-	return cmp.Or(cmp.Compare(a.AtNs, b.AtNs), cmp.Compare(a.Name, b.Name))
-}
-
-func later(a, b *wire.CutOff) *wire.CutOff {
-	if a == nil || b != nil && compareCutOffs(a, b) < 0 {
-		return b
-	}
-	return a
+	subject.CutOffs = all[max(0, len(all)-maxCutOffs):]
 }
 
 // LinkTo returns nil if no link has named both.
@@ -127,12 +118,12 @@ func (d draft) link(r *wire.Revise, change *wire.SubjectChange) (refusal string)
 	return ""
 }
 
-// regroup tells each id that can be reached from this one of the others, and of the latest cut-off among them.
+// regroup tells each id that can be reached from this one of the others, and of their cut-offs.
 func (d draft) regroup(id string) (refusal string) {
 	ids := []string{id}
-	var latest *wire.CutOff
+	var cutOffs []*wire.CutOff
 	for i := 0; i < len(ids); i++ {
-		latest = later(latest, d.of(ids[i]).Latest)
+		cutOffs = append(cutOffs, AllCutOffs(d.of(ids[i]))...)
 		for _, link := range d.of(ids[i]).Links {
 			if !link.Undone && !slices.Contains(ids, link.Other) {
 				ids = append(ids, link.Other)
@@ -143,8 +134,10 @@ func (d draft) regroup(id string) (refusal string) {
 		return fmt.Sprintf("that would link over %d ids", MaxIDs)
 	}
 	slices.Sort(ids)
+	shared := &wire.Subject{}
+	share(shared, cutOffs)
 	for i, id := range ids {
-		d.of(id).Linked, d.of(id).Latest = slices.Concat(ids[:i], ids[i+1:]), latest
+		d.of(id).Linked, d.of(id).Latest, d.of(id).Earlier = slices.Concat(ids[:i], ids[i+1:]), shared.Latest, shared.Earlier
 	}
 	return ""
 }

@@ -75,7 +75,7 @@ func (s *Store) Standing(tenant, id string) *wire.Subject {
 	if len(subject.GetLinked()) == 0 && subject.GetLatest() == nil {
 		return nil
 	}
-	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest}
+	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest, Earlier: subject.Earlier}
 }
 
 // IDs returns all of a subject's, with this one first.
@@ -88,13 +88,5 @@ func SameLinks(a, b *wire.Subject) bool { return slices.Equal(a.GetLinked(), b.G
 
 // Same compares their cut-offs too.
 func Same(a, b *wire.Subject) bool {
-	return SameLinks(a, b) && a.GetLatest().GetAtNs() == b.GetLatest().GetAtNs()
-}
-
-// CutOffOf returns the cancellation of a task with that date, or nil.
-func CutOffOf(standing *wire.Subject, datedNS, nowMS int64) *wire.Signature {
-	if cut := standing.GetLatest(); cut != nil && datedNS < cut.AtNs {
-		return &wire.Signature{By: cut.By, Why: cut.Why, AtMs: nowMS}
-	}
-	return nil
+	return SameLinks(a, b) && slices.EqualFunc(AllCutOffs(a), AllCutOffs(b), func(a, b *wire.CutOff) bool { return compareCutOffs(a, b) == 0 })
 }

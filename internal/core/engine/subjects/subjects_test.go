@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/engine/table/tabletest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -37,7 +38,7 @@ func TestLinkedIDsShareACutOffAndKeepItWhenTheLinkIsUndone(t *testing.T) {
 		t.Error("a resend of the link has brought it back")
 	}
 	alone := store.Standing("h1", "p3")
-	if len(alone.GetLinked()) > 0 || subjects.CutOffOf(alone, 49, 0) == nil || subjects.CutOffOf(alone, 50, 0) != nil {
+	if len(alone.GetLinked()) > 0 || store.CutOffOf(nil, "h1", alone, &planning.Plan{DatedNS: 49}) == nil || store.CutOffOf(nil, "h1", alone, &planning.Plan{DatedNS: 50}) != nil {
 		t.Errorf("p3 is left with %v", alone)
 	}
 }
