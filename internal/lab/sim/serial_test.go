@@ -48,6 +48,13 @@ func TestFreshSeedsOfAWard(t *testing.T) {
 	t.Logf("they reached:\n%v", reached)
 }
 
+func TestFreshSeedsOfVisits(t *testing.T) {
+	t.Parallel()
+	load := auditedTwice(pharmacysim.Visits)
+	reached := sweepFresh(t, "visits", max(seedsPerCore, *seeds/32), func(seed uint64) Result { return Run(load, seed, nil) })
+	t.Logf("they reached:\n%v", reached)
+}
+
 func TestTheSerialCheckLetsAPrescriptionGoARetentionAfterItsEndAndNoSooner(t *testing.T) {
 	app, now, retention := pharmacysim.Prescribing.App, time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), 7*day
 	start, end := now.Format(time.RFC3339), now.Add(30*day)
