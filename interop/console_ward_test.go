@@ -139,6 +139,35 @@ func TestPharmacistsCancelInTimeAndTooLateInChromium(t *testing.T) {
 	s.wantInBoston(t, 2)
 }
 
+func TestAnOverrideOfTooSoonShowsWhatHasLeftMeanwhileInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, _ := startWard(t, 2*patience)
+	earlier := time.Now().Add(-time.Minute)
+	_, err := s.client.Prescribe(patient(t), "h017", "rx-1", client.Terms{
+		Patient: "p-ada", Drug: "d0004", Quantity: 2, Start: earlier, End: earlier.AddDate(0, 0, 1), AsOf: earlier, EveryS: 21600,
+	})
+	must(t, err)
+	for _, id := range []string{"o-first", "o-soon", "o-other"} {
+		order := wardOrder(id, "p-ada", "d0004", 2)
+		order.Prescription = "rx-1"
+		must(t, s.place(t, order))
+	}
+	set := func(status client.PrescriptionStatus) func() {
+		return func() {
+			_, err := s.client.SetStatus(patient(t), "h017", "rx-1", status, time.Now(), "a low count")
+			must(t, err)
+		}
+	}
+	s.browse(t, scene{"ward.cjs", "soon", map[string]func(){
+		"override the other": func() {
+			must(t, s.client.DoAt(patient(t), s.leader(t).URL(), http.MethodPut, "/v1/hospitals/h017/orders/o-other/override", object{"why": "vomited"}, nil))
+		},
+		"hold it":   set(client.Held),
+		"resume it": set(client.Active),
+	}}, asha)
+	s.wantInBoston(t, 3)
+}
+
 func TestAPharmacistHoldsResumesAndStopsAPrescriptionInChromium(t *testing.T) {
 	t.Parallel()
 	s, asha, bo := startWard(t, 2*patience)

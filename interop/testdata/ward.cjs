@@ -125,6 +125,25 @@ play({
     for (const text of ['Order o-five~o', 'Dispensed']) await see(page, text);
   },
 
+  async soon(page, asha) {
+    const dialog = page.getByRole('dialog');
+    const confirm = () => press(page, button(dialog, 'Override, and release'));
+    await signIn(page, asha);
+    await find(page, 'Or order id', 'o-soon');
+    await press(page, button(page, 'Override'));
+    for (const text of ['too soon after 1 dose', 'had 4 in a day']) await see(dialog, text);
+    await cue('override the other');
+    await fill(page, 'Why is it', 'the first was vomited');
+    await page.keyboard.press('Enter');
+    for (const text of ['This has changed since you opened it', 'too soon after 2 doses', 'had 6 in a day']) await see(dialog, text);
+    await cue('hold it');
+    await confirm();
+    await see(dialog, 'Its prescription is held');
+    await cue('resume it');
+    await confirm();
+    for (const text of ['Order o-soon~o', 'Dispensed']) await see(page, text);
+  },
+
   async lapsed(page, bo) {
     await signIn(page, bo);
     await find(page, 'Or order id', 'o-spent~o');

@@ -6,6 +6,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -36,7 +37,7 @@ func open(server *once.Server[pharmacy.Request]) error {
 		return service.Doses(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"), once.PreferredWait(r))
 	})
 	server.Route("GET /v1/hospitals/{hospital}/orders/{order_id}/override", func(r *http.Request, grant once.Grant) (any, error) {
-		return service.Outlook(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), once.PreferredWait(r))
+		return service.Outlook(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), time.Now(), once.PreferredWait(r))
 	})
 	routePrescriptions(service)
 	routePatients(service)

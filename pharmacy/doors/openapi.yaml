@@ -147,11 +147,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [daily_total, max_daily, interacting]
+                required: [daily_total, max_daily, interacting, too_soon_after]
                 properties:
                   daily_total: {type: integer, format: int64, description: What the dose would bring the patient's day to.}
                   max_daily: {type: integer, format: int64}
                   interacting: {type: array, items: {$ref: "#/components/schemas/Dose"}}
+                  too_soon_after: {type: array, items: {$ref: "#/components/schemas/Time"}, description: The times of its prescription's doses that it is too near.}
+                  barred: {type: string, description: "not_prescribed or course_complete, if the override would be rejected so."}
+                  prescription_is: {type: string, description: As in a record's rejection.}
         "404":
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -28,8 +28,11 @@ type fhirReceiver struct {
 }
 
 func newFHIRReceiver(r Receiver, base *url.URL, settings settings.FHIR, vocabulary *intake.Vocabulary) *fhirReceiver {
+	// Over HTTP/2 a timeout would end only its stream, and a dead connection would be used again.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	web := &http.Client{
-		Transport: &http.Transport{TLSClientConfig: r.TLS, Proxy: http.ProxyFromEnvironment},
+		Transport: &http.Transport{TLSClientConfig: r.TLS, Proxy: http.ProxyFromEnvironment, Protocols: &protocols},
 		// A redirect may turn the PUT into a GET, whose 200 would pass for the event's.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -46,7 +49,7 @@ func (r *fhirReceiver) send(ctx context.Context, event *pharmacy.Event) error {
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{"Content-Type": {fhirJSON}, "Accept": {fhirJSON}, "Prefer": {"return=minimal"}}
+	request.Header = http.Header{"Content-Type": {fhirJSON}, "Accept": {fhirJSON}, "Prefer": {"return=representation"}}
 	if token, err := r.Token(); err != nil {
 		return err
 	} else if token != "" {
@@ -57,10 +60,13 @@ func (r *fhirReceiver) send(ctx context.Context, event *pharmacy.Event) error {
 		return err
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes) // That only keeps the connection. It may name a patient, so it is not logged.
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes)) // It may name a patient, so it is not logged.
+	if err != nil {
+		return err
+	}
 	switch status := response.StatusCode; status {
 	case http.StatusOK, http.StatusCreated, http.StatusAccepted, http.StatusNoContent:
-		return nil
+		return checkReceipt(response, body, event.ID)
 	case http.StatusUnauthorized, http.StatusRequestTimeout, http.StatusTooManyRequests,
 		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return fmt.Errorf("the receiver answered %d", status) // Any other event would fare alike.

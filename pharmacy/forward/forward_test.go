@@ -14,6 +14,7 @@ import (
 	"larchfield.example/unidose/once/mllp"
 	"larchfield.example/unidose/once/oncecli"
 	"larchfield.example/unidose/pharmacy/forward"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -75,7 +76,7 @@ func TestOnlyItsOwnAcceptingACKTakesAnEvent(t *testing.T) {
 }
 
 func TestOnlyTheSuccessOfItsOwnPUTTakesAnEvent(t *testing.T) {
-	for status, want := range map[int]string{200: "taken", 201: "taken", 302: "refused", 422: "refused", 500: "refused", 429: "away", 503: "away"} {
+	for status, want := range map[int]string{200: "away", 204: "taken", 201: "taken", 302: "refused", 422: "refused", 500: "refused", 429: "away", 503: "away"} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPut && r.URL.Path == "/fhir/MedicationDispense/E1" {
 				w.Header().Set("Location", "/login")
@@ -86,6 +87,45 @@ func TestOnlyTheSuccessOfItsOwnPUTTakesAnEvent(t *testing.T) {
 			t.Errorf("after %d it is %s, want %s", status, got, want)
 		}
 		server.Close()
+	}
+}
+
+func TestA200TakesAnEventOnlyIfItNamesIt(t *testing.T) {
+	const outcome, own = `{"resourceType":"OperationOutcome","issue":[{"severity":"`, "https://ehr.example/fhir/MedicationDispense/E1/_history/1"
+	for _, c := range []struct{ kind, location, body, want string }{
+		{"application/fhir+json", "", `{"resourceType":"MedicationDispense","id":"E1"}`, "taken"},
+		{"", own, "", "taken"},
+		{"", "MedicationDispense/E1", "", "taken"},
+		{"application/fhir+json", own, outcome + `information"}]}`, "taken"},
+		{"application/fhir+json", own, outcome + `error"}]}`, "refused"},
+		{"application/fhir+json", "", `{"resourceType":"MedicationDispense","id":"E0"}`, "away"},
+		{"application/json", "", `{"message":"sign in"}`, "away"},
+		{"", "/login?next=/MedicationDispense/E1/", "", "away"},
+		{"text/html", own, "<html>Sign in</html>", "away"},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header()["Content-Type"], w.Header()["Location"] = []string{c.kind}, []string{c.location}
+			_, _ = io.WriteString(w, c.body)
+		}))
+		if got := verdict(t, server.URL, released); got != c.want {
+			t.Errorf("%+v is %s", c, got)
+		}
+		server.Close()
+	}
+}
+
+func TestTheAuthorityInHL7IsNoneOfFHIRs(t *testing.T) {
+	url, messages := acking(t, "MSA|AA|E1")
+	tables := &settings.Tables{Vocabularies: []intake.Tables{{Hospitals: []string{"h1"}, PatientIDAuthorities: []string{"Patient/", "urn:x", "STMARY"}}}}
+	deliver, err := forward.Receiver{URL: url, Hospital: "h1", Token: func() (string, error) { return "", nil }}.Open(tables)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := deliver(t.Context(), json.RawMessage(released)); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-messages; !strings.Contains(got, "|ann^^^STMARY|") {
+		t.Errorf("it is %q", got)
 	}
 }
 

@@ -38,7 +38,7 @@ func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Voc
 	idType, authorities := vocabulary.PatientIDKind()
 	var authority string
 	for _, name := range authorities {
-		if !strings.Contains(name, ":") { // Those are FHIR's.
+		if !strings.Contains(name, ":") && name != intake.PatientIDs { // Those are FHIR's.
 			authority = cmp.Or(authority, name)
 		}
 	}

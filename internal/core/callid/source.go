@@ -1,6 +1,9 @@
 package callid
 
-import "strconv"
+import (
+	"cmp"
+	"strconv"
+)
 
 // A Source has the fields of a task and of its call that the ids of that call's attempts are made from.
 type Source struct {
@@ -22,13 +25,15 @@ func (o *Source) number() uint64 {
 	return o.Position
 }
 
+// Origin is that of each of those ids.
+func (o *Source) Origin() (cell string, number uint64) {
+	return cmp.Or(o.LoggedCell, o.Cell), o.number()
+}
+
 // Append adds the id of an attempt, counted from 1.
 func (o *Source) Append(id []byte, callName string, attempt uint32) []byte {
-	cell := o.Cell
-	if o.LoggedCell != "" {
-		cell = o.LoggedCell
-	}
-	id = strconv.AppendUint(append(append(id, cell...), ':'), o.number(), 10)
+	cell, number := o.Origin()
+	id = strconv.AppendUint(append(append(id, cell...), ':'), number, 10)
 	id = append(append(id, ':'), o.Tenant...)
 	id = append(append(id, ':'), o.ID...)
 	id = append(append(id, ':'), callName...)

@@ -1,14 +1,36 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/engine/events"
+import (
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/events"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // tell gives a task its one event, once it has committed or else as it ends.
 func (t liveTask) tell() {
-	if t.EventMs == 0 {
-		t.EventMs = t.engine.events.Tell(&events.Task{
-			Tenant: t.tenantName(), ID: t.id(), Request: t.request(), AdmittedMS: t.AdmittedMs,
-			Committed: t.Committed, Result: t.result(), Reason: t.text(t.outcome.reason),
-		})
+	if t.EventMs != 0 {
+		return
+	}
+	task := events.Task{
+		Tenant: t.tenantName(), ID: t.id(), Request: t.request(), AdmittedMS: t.AdmittedMs, Cell: *t.engine.names.At(t.cell), Number: t.Admission,
+		Committed: t.Committed, Result: t.result(), Reason: t.text(t.outcome.reason), IsFact: callid.IsFact(t.id()),
+	}
+	for i, named := 0, false; i < len(t.calls()) && !named; i++ {
+		if c := t.call(i); c.Stage == wire.Call_ANSWERED {
+			source := c.source()
+			task.Cell, task.Number = source.Origin()
+			named = !c.spec.Harmless
+		}
+	}
+	t.EventMs = t.engine.events.Tell(&task)
+}
+
+func datesOf(rules Rules) func(request []byte) int64 {
+	return func(request []byte) (datedNS int64) {
+		if program, err := rules.Start(request); err == nil {
+			datedNS = program.Plan().DatedNS
+		}
+		return datedNS
 	}
 }
 

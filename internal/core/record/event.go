@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"strconv"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -49,6 +50,9 @@ func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.Tenan
 	about := cmp.Or(kept.Incident.GetId(), id)
 	if kept.Incident.GetRaised() { // Its own id has its task's admission, and a resend after a restore has another.
 		about = id + "/" + kept.Incident.Kind
+	}
+	if kept.Use != 0 {
+		about += " " + strconv.FormatUint(kept.Use, 16)
 	}
 	shown.ID = eventID(tenant, about, shown.Kind)
 	for first, isOverride := engine.FirstOf(id); isOverride; first, isOverride = engine.FirstOf(id) {

@@ -34,7 +34,9 @@ type TenantEvent struct {
 	AtMs     int64     `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	Incident *Incident `protobuf:"bytes,8,opt,name=incident,proto3" json:"incident,omitempty"`
 	// Where it was first told, if this is a copy.
-	Origin        *LogSlot `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *LogSlot `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Tells this use of the task's id from any other. It is zero in an event of format 13.
+	Use           uint64 `protobuf:"fixed64,11,opt,name=use,proto3" json:"use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *TenantEvent) GetOrigin() *LogSlot {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *TenantEvent) GetUse() uint64 {
+	if x != nil {
+		return x.Use
+	}
+	return 0
 }
 
 // A LogSlot is a slot of one cell's log of entries, under the name that the log has between two restores.
@@ -392,7 +401,7 @@ var File_events_proto protoreflect.FileDescriptor
 
 const file_events_proto_rawDesc = "" +
 	"\n" +
-	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xe7\x01\n" +
+	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xf9\x01\n" +
 	"\vTenantEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x16\n" +
@@ -401,7 +410,8 @@ const file_events_proto_rawDesc = "" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12-\n" +
 	"\bincident\x18\b \x01(\v2\x11.unidose.IncidentR\bincident\x12(\n" +
 	"\x06origin\x18\n" +
-	" \x01(\v2\x10.unidose.LogSlotR\x06originJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	" \x01(\v2\x10.unidose.LogSlotR\x06origin\x12\x10\n" +
+	"\x03use\x18\v \x01(\x06R\x03useJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"/\n" +
 	"\aLogSlot\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x12\n" +

@@ -356,9 +356,11 @@ type EngineState struct {
 	// For each of the latest entries whose tasks are undated, oldest first: the last admission before it. See engine/dating.go.
 	UndatedAfter []uint64 `protobuf:"varint,1310,rep,packed,name=undated_after,json=undatedAfter,proto3" json:"undated_after,omitempty"`
 	// Their dates are from before a freeze, and the cell has not told the time since.
-	Thawed        bool `protobuf:"varint,1311,opt,name=thawed,proto3" json:"thawed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Thawed bool `protobuf:"varint,1311,opt,name=thawed,proto3" json:"thawed,omitempty"`
+	// Events of tasks that date from up to then have no use. See engine/events/use.go.
+	PlainEventsThroughMs int64 `protobuf:"varint,1900,opt,name=plain_events_through_ms,json=plainEventsThroughMs,proto3" json:"plain_events_through_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *EngineState) Reset() {
@@ -830,6 +832,13 @@ func (x *EngineState) GetThawed() bool {
 		return x.Thawed
 	}
 	return false
+}
+
+func (x *EngineState) GetPlainEventsThroughMs() int64 {
+	if x != nil {
+		return x.PlainEventsThroughMs
+	}
+	return 0
 }
 
 // SlotLeap numbers the slots after one from that number on. See engine/slotnumbers.go.
@@ -4170,7 +4179,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xca\x14\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x82\x15\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4248,7 +4257,8 @@ const file_state_proto_rawDesc = "" +
 	"\rundated_after\x18\x9e\n" +
 	" \x03(\x04R\fundatedAfter\x12\x17\n" +
 	"\x06thawed\x18\x9f\n" +
-	" \x01(\bR\x06thawedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xd4\f\x10\xd5\fJ\x06\b\xd5\f\x10\xd6\fJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
+	" \x01(\bR\x06thawed\x126\n" +
+	"\x17plain_events_through_ms\x18\xec\x0e \x01(\x03R\x14plainEventsThroughMsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xd4\f\x10\xd5\fJ\x06\b\xd5\f\x10\xd6\fJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
 	"\bSlotLeap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +

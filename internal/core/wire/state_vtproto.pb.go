@@ -399,6 +399,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
+	if this.PlainEventsThroughMs != that.PlainEventsThroughMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1756,6 +1759,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PlainEventsThroughMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlainEventsThroughMs))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
@@ -5548,6 +5558,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
+	if m.PlainEventsThroughMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlainEventsThroughMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8922,6 +8935,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainEventsThroughMs", wireType)
+			}
+			m.PlainEventsThroughMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlainEventsThroughMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,6 +16,8 @@ type told struct {
 	watched map[string]uint64
 	// goneMS is the latest date whose events a cell, or one that has sent it a tenant's page, may have let expire.
 	goneMS map[cellAndTenant]int64
+	// latest has the last event of each task and result.
+	latest map[string]*wire.TenantEvent
 }
 
 type cellAndTenant struct{ cell, tenant string }
@@ -43,7 +45,7 @@ func tellerOf(e *engine.Engine) teller {
 }
 
 func newTold() *told {
-	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}}
+	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}, map[string]*wire.TenantEvent{}}
 }
 
 func nameOfEvent(tenant string, event *wire.TenantEvent) string {
@@ -66,6 +68,7 @@ func (w *world) watchEvents(e *engine.Engine) {
 			}
 			first.again = first.again || known && event.Origin == nil
 			t.first[name] = first
+			w.checkUse(e, tenant, event)
 		}
 	}
 	t.watched[cell] = log.Last()

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"larchfield.example/unidose/internal/node/migrate"
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 // Examine returns a disk's format, and fails if this build would not take the disk even after a clean stop.
@@ -48,6 +49,9 @@ func (s *Store) checkRoomToConvert(format int) error {
 	disk, err := measureDisk(s.Dir)
 	if err == nil && disk.Free < uint64(needed) {
 		return fmt.Errorf("to convert %s takes %d MiB, and only %d are free", s.Dir, needed>>20+1, disk.Free>>20)
+	}
+	if reading := disk.Judge(s.Use(), room.Reading{}); err == nil && reading.State == room.Full {
+		return fmt.Errorf("%s would have no room for new tasks: that takes %d MiB, and only %d are free", s.Dir, reading.SpareBytes>>20+1, disk.Free>>20)
 	}
 	return err
 }

@@ -223,7 +223,11 @@ func TestExamineFindsWhatWouldStopAnUpgradeAndChangesNothing(t *testing.T) {
 	must(t, store.GiveUp(damaged.options, replica.ErrDamaged))
 	before := filesIn(t, deployment)
 	sound.options.KeepLogBytes = 1 << 30 // A new log takes far less.
-	store.FillDisks(t, 64<<20)
+	store.FillDisks(t, 500<<20)
+	if _, err := store.Examine(sound.options); err == nil || !strings.Contains(err.Error(), "no room for new tasks") {
+		t.Errorf("a disk on which the cell would refuse every task gave %v", err)
+	}
+	store.FillDisks(t, 1<<30+1<<20)
 	if format, err := store.Examine(sound.options); format != 12 || err != nil {
 		t.Errorf("a sound disk gave format %d, and %v", format, err)
 	}

@@ -33,7 +33,7 @@ func (p *Program) Follow(cmd *cobra.Command, open func(sections any) (Following,
 			defer cancel()
 			return onceclient.EventsAs[json.RawMessage](ctx, replicas, following.Tenant, q)
 		}
-		return (&follow.Follower{Folder: following.Folder, Read: read, Deliver: following.Deliver}).Run(ctx)
+		return (&follow.Follower{Folder: following.Folder, Read: read, Deliver: following.Deliver, TaskField: deployment.App.Say("{task}_id")}).Run(ctx)
 	})
 	cmd.Flag("patience").Usage = "how long a cell may be silent before that is logged"
 }

@@ -3,6 +3,7 @@ package follow
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -25,7 +27,7 @@ import (
 var ErrRefused = errors.New("the receiver refused it")
 
 const (
-	// An event that is refused so often in a row is set aside, so that it holds up no other.
+	// An event that is refused so often in a row is set aside, so that it holds up only its own task's.
 	maxRefusals = 5
 	// With maxAside of those, no more are read.
 	maxAside = 1000
@@ -43,6 +45,9 @@ type Follower struct {
 	Read func(context.Context, onceclient.EventQuery) (onceclient.EventPage[json.RawMessage], error)
 	// Deliver returns nil only once the receiver has taken the event.
 	Deliver func(context.Context, json.RawMessage) error
+	// TaskField is the member that names an event's task. One task's events are delivered in their order,
+	// or a receiver's last word on an override that was released could be the rejection before it.
+	TaskField string
 
 	place     place
 	offeredAt time.Time
@@ -115,17 +120,24 @@ func (f *Follower) takePage(ctx context.Context) error {
 		sleep.For(ctx, maxPause)
 		return nil
 	}
-	var refused []json.RawMessage
+	aside, held := slices.Clone(f.place.Aside), map[string]bool{}
+	for _, event := range aside {
+		held[f.taskOf(event)] = true
+	}
 	for _, event := range page.Events {
-		if !f.insist(ctx, event) {
-			refused = append(refused, event)
+		if task := f.taskOf(event); held[task] || !f.insist(ctx, event) {
+			aside, held[task] = append(aside, event), true
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
 	}
-	f.place = place{page.Next, append(f.place.Aside, refused...)}
+	f.place = place{page.Next, aside}
 	return nil
+}
+
+func (f *Follower) taskOf(event json.RawMessage) string {
+	return cmp.Or(gjson.GetBytes(event, f.TaskField).Str, string(event))
 }
 
 // insist outlasts any outage, and reports whether the event was taken.
@@ -141,18 +153,24 @@ func (f *Follower) insist(ctx context.Context, event json.RawMessage) bool {
 	}
 }
 
-// offerAside puts each that is still not taken at the back.
+// offerAside puts each that is still not taken at the back, with all that follow it in its task.
 func (f *Follower) offerAside(ctx context.Context) {
 	if time.Since(f.offeredAt) < asideGap {
 		return
 	}
-	for left, failures := len(f.place.Aside), 0; left > 0 && failures < maxRefusals; left-- {
-		event := f.place.Aside[0]
-		if f.place.Aside = f.place.Aside[1:]; f.offer(ctx, event) != nil {
-			f.place.Aside, failures = append(f.place.Aside, event), failures+1
+	var unoffered, refused []json.RawMessage
+	held := map[string]bool{}
+	for _, event := range f.place.Aside {
+		switch task := f.taskOf(event); {
+		case held[task]:
+			refused = append(refused, event)
+		case len(held) == maxRefusals:
+			unoffered = append(unoffered, event)
+		case f.offer(ctx, event) != nil:
+			refused, held[task] = append(refused, event), true
 		}
 	}
-	f.offeredAt = time.Now()
+	f.place.Aside, f.offeredAt = append(unoffered, refused...), time.Now()
 }
 
 func (f *Follower) offer(ctx context.Context, event json.RawMessage) error {

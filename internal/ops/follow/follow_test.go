@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +26,8 @@ type scene struct {
 	refusal int
 	answer  func(event string) error
 	taken   []string
+	// tasks, if set, has a letter for the task of each event.
+	tasks string
 }
 
 func (s *scene) read(ctx context.Context, q onceclient.EventQuery) (page onceclient.EventPage[json.RawMessage], _ error) {
@@ -33,7 +37,11 @@ func (s *scene) read(ctx context.Context, q onceclient.EventQuery) (page oncecli
 	}
 	next, _ := strconv.Atoi(q.After)
 	for ; next < s.events && len(page.Events) < 2; next++ {
-		page.Events = append(page.Events, json.RawMessage(strconv.Itoa(next)))
+		event := strconv.Itoa(next)
+		if s.tasks != "" {
+			event = fmt.Sprintf(`{"task":"%c","n":%d}`, s.tasks[next], next)
+		}
+		page.Events = append(page.Events, json.RawMessage(event))
 	}
 	if page.Next = strconv.Itoa(next); len(page.Events) == 0 {
 		time.Sleep(10 * time.Second)
@@ -46,7 +54,7 @@ func (s *scene) run(t *testing.T) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	s.taken = nil
-	return (&follow.Follower{Folder: s.folder, Read: s.read, Deliver: func(_ context.Context, event json.RawMessage) (err error) {
+	return (&follow.Follower{Folder: s.folder, Read: s.read, TaskField: "task", Deliver: func(_ context.Context, event json.RawMessage) (err error) {
 		if err = s.answer(string(event)); err == nil {
 			s.taken = append(s.taken, string(event))
 		}
@@ -82,4 +90,41 @@ func TestNothingIsLostToAnOutageARefusalOrARestart(t *testing.T) {
 			t.Error("it hid that its token is refused")
 		}
 	})
+}
+
+func TestOneTasksEventsKeepTheirOrderWhateverIsRefused(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			random, refusals := rand.New(rand.NewPCG(seed, 0)), map[string]int{}
+			s := &scene{folder: t.TempDir(), events: 24, tasks: strings.Repeat("abcadefgahbc", 2)}
+			s.answer = func(event string) error {
+				if _, known := refusals[event]; !known {
+					refusals[event] = random.IntN(9)
+				}
+				if refusals[event]--; refusals[event] >= 0 {
+					return follow.ErrRefused
+				}
+				return nil
+			}
+			last, taken := map[string]int{}, 0
+			for runs := 0; taken < s.events && runs < 50; runs++ {
+				if err := s.run(t); err != nil {
+					t.Fatal(err)
+				}
+				for _, text := range s.taken {
+					var event struct {
+						Task string
+						N    int
+					}
+					if err := json.Unmarshal([]byte(text), &event); err != nil || event.N < last[event.Task] {
+						t.Fatalf("seed %d: %s came after event %d (%v)", seed, text, last[event.Task], err)
+					}
+					last[event.Task], taken = event.N, taken+1
+				}
+			}
+			if taken < s.events {
+				t.Errorf("seed %d: only %d were taken", seed, taken)
+			}
+		})
+	}
 }

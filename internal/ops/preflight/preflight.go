@@ -43,6 +43,11 @@ func Check(ctx context.Context, a *app.Definition, dir string, readToken func(*c
 	warnings, err := mapping.Check(d)
 	f.add(err)
 	f.Notes = append(f.Notes, warnings...)
+	for _, issuer := range d.Issuers {
+		if issuer.TenantsClaim == "" && issuer.DemandsTenantsClaim() {
+			f.note(a.Say(`Issuer %s: a JWT with no claim "{tenant}s" gets no {tenant}. If its provider sends none, set {tenant}s_claim.`), issuer.Name)
+		}
+	}
 	if f.checkDisks(d) { // Only a replica's machine needs these files.
 		f.add(access.CheckIssuers(a, d.Dir, d.Issuers))
 		_, err := keys.LoadCompany(d.Doors.Files)

@@ -73,7 +73,10 @@ func CheckIssuers(a *app.Definition, dir string, issuers []config.Issuer) (fault
 }
 
 func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer, err error) {
-	i = &issuer{Issuer: settings, tenantsClaim: cmp.Or(settings.TenantsClaim, a.Say("{tenant}s"))}
+	i = &issuer{Issuer: settings, tenantsClaim: settings.TenantsClaim}
+	if i.tenantsClaim == "" || i.tenantsClaim == config.OptionalClaim {
+		i.tenantsClaim = a.Say("{tenant}s")
+	}
 	if i.roles, err = ParseRoles(a, settings.Roles); err != nil {
 		return nil, err
 	}
@@ -172,8 +175,8 @@ func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 			grant.roles = append(grant.roles, i.roles[at])
 		}
 	}
-	if _, isClaimed := claims[i.tenantsClaim]; !isClaimed && i.TenantsClaim == "" {
-		return grant, named // Only a table that names the claim demands it.
+	if _, isClaimed := claims[i.tenantsClaim]; !isClaimed && !i.DemandsTenantsClaim() {
+		return grant, named
 	}
 	if claimed := namesIn(claims, i.tenantsClaim); !slices.Contains(claimed, AllTenants) {
 		var covered []string

@@ -107,10 +107,34 @@ func TestATableAtItsDefaultsHeedsAJWTsOwnHospitals(t *testing.T) {
 	for _, c := range []struct {
 		claimed any
 		h1, h2  bool
-	}{{nil, true, true}, {[]string{"h2"}, false, true}, {"h1", true, false}, {[]string{}, false, false}, {7, false, false}} {
+	}{{nil, false, false}, {"*", true, true}, {[]string{"h2"}, false, true}, {"h1", true, false}, {[]string{}, false, false}, {7, false, false}} {
 		grant, err := keeper.Check(north.sign(claims{"hospitals": c.claimed, "exp": time.Now().Add(48 * time.Hour).Unix()}))
 		if err != nil || grant.Covers("h1") != c.h1 || grant.Covers("h2") != c.h2 {
 			t.Errorf("a claim of %v gives %+v, %v", c.claimed, grant, err)
+		}
+	}
+}
+
+func TestAJWTThatClaimsNoHospitalOpensSeveralOnlyOnTheOperatorsWord(t *testing.T) {
+	for _, c := range []struct {
+		claim     string
+		hospitals []string
+		claimed   any
+		opensH1   bool
+	}{
+		{"", []string{"h1"}, nil, true},
+		{"", []string{"h1", "h2"}, nil, false},
+		{"", []string{AllTenants}, nil, false},
+		{"facilities", []string{"h1"}, nil, false},
+		{config.OptionalClaim, []string{"h1", "h2"}, nil, true},
+		{config.OptionalClaim, []string{AllTenants}, "h2", false},
+	} {
+		dir, north, table := t.TempDir(), newProvider(), issuerOf("north", c.hospitals...)
+		table.TenantsClaim = c.claim
+		succeed(t, Init(hospitals, dir))
+		succeed(t, os.WriteFile(filepath.Join(dir, "north.json"), north.jwks(), 0o600))
+		if grant, err := must(Load(hospitals, dir, table)).Check(north.sign(claims{"hospitals": c.claimed})); err != nil || grant.Covers("h1") != c.opensH1 {
+			t.Errorf("%+v gives %+v, %v", c, grant, err)
 		}
 	}
 }

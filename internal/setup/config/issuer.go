@@ -26,6 +26,18 @@ type Issuer struct {
 	MaxLife Duration `toml:"max_life,omitempty"`
 }
 
+// OptionalClaim, as a TenantsClaim, is the operator's word that each of the issuer's users may act for all of its Tenants.
+const OptionalClaim = "*"
+
+// DemandsTenantsClaim reports whether a JWT that lacks the claim gets no tenant. A provider may have another name
+// for it, so silence opens several tenants only on the operator's word.
+func (i Issuer) DemandsTenantsClaim() bool {
+	if i.TenantsClaim != "" {
+		return i.TenantsClaim != OptionalClaim
+	}
+	return len(i.Tenants) != 1 || i.Tenants[0] == "*"
+}
+
 func (v *validator) issuers(issuers []Issuer) {
 	for _, i := range issuers {
 		at := "issuer " + i.Name + ": "

@@ -8,13 +8,12 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"larchfield.example/unidose/internal/core/callid"
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // HTTP/1.1 pairs a response with its request only by their order. So behind a gateway that shares its connections,
 // a response that is sent twice answers another call. Either each response names its call, or nothing is shared.
+// That holds for a read too: a stray response would have one task decided by another's facts.
 
 var errUnnamed = errors.New("it does not repeat the call's id where the mapping's echo says")
 
@@ -30,7 +29,7 @@ func (r *reader) readEcho(place, unshared setting) {
 		isUnshared, _ = as[bool](unshared, "true or false")
 	}
 	if !place.given() {
-		place.require(isUnshared || !r.changesSomething(), `is missing. Above the first table, say where every response repeats {call}, as echo = "/reference" `+
+		place.require(isUnshared, `is missing. Above the first table, say where every response repeats {call}, as echo = "/reference" `+
 			`or echo = "header:X-Request-Id" does. Or write unshared = true if nothing between the shim and the vendor uses one connection for two requests`)
 		return
 	}
@@ -41,12 +40,6 @@ func (r *reader) readEcho(place, unshared setting) {
 	} else if place.require(strings.HasPrefix(name, "/"), `must be a JSON Pointer, such as "/reference", or "header:NAME"`) {
 		r.echo = &echo{member: readPointer(place, name)}
 	}
-}
-
-func (r *reader) changesSomething() bool {
-	return slices.ContainsFunc(r.app.Rules.Calls(), func(call engine.CallSpec) bool {
-		return !call.Harmless && callid.System(call.Name) == r.system
-	})
 }
 
 // Echoes reports whether every response must name its call. If not, each call needs a connection of its own.

@@ -10,7 +10,7 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-func TestAMappingThatChangesSomethingNeedsEchoOrUnshared(t *testing.T) {
+func TestAMappingNeedsEchoOrUnshared(t *testing.T) {
 	const neither = `echo = "header:X-Request-Id" does. Or write unshared = true`
 	for keys, want := range map[string]string{
 		`unshared = true`:                      "",
@@ -33,13 +33,13 @@ func TestAMappingThatChangesSomethingNeedsEchoOrUnshared(t *testing.T) {
 
 const example = "../../../deploy/mapping.toml"
 
-func TestAMappingThatOnlyReadsNeedsNeither(t *testing.T) {
+func TestAMappingThatOnlyReadsNeedsOneToo(t *testing.T) {
 	text, err := os.ReadFile(example)
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, err = check(t, pharmacy.Definition, strings.Replace(string(text), "\necho =", "\n#", 1), config.System{Name: "formulary"})
-	wantRefusal(t, "the formulary", err, "")
+	wantRefusal(t, "the formulary", err, "echo: is missing")
 }
 
 func TestTheExampleClaimsNothingOnTheOperatorsWord(t *testing.T) {

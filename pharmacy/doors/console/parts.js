@@ -80,7 +80,7 @@ function rejection({ reason, drug, cabinet, rejection: facts }, link) {
     interaction: facts?.order_id ? [`It interacts with ${facts.drug}, which order `, link(facts.order_id), ' released for this patient.'] : 'It interacts with a recent dose of this patient.',
     not_prescribed: `Its prescription is ${facts?.prescription_is}.`,
     course_complete: `All ${facts?.max_doses} doses of its prescription have been released.`,
-    too_soon: `Its prescription allowed no further dose before ${facts?.not_before}.`,
+    too_soon: `Its prescription allowed no further dose before ${facts?.not_before && moment(facts.not_before)}.`,
   }[reason];
 }
 
@@ -91,6 +91,17 @@ function clashes(doses) {
   const named = doses.slice(-maxNamedDoses).map((dose) => `${dose.drug} (order ${dose.order_id})`).join(', ');
   return `It interacts with ${plural(doses.length, 'recent dose')} of this patient${doses.length > maxNamedDoses ? ', the latest being' : ':'} ${named}.`;
 }
+
+function nearness({ too_soon_after: times, daily_total: total, max_daily: limit }) {
+  const near = times.length === 0 ? 'It is no longer too soon after another dose.'
+    : `It comes too soon after ${plural(times.length, 'dose')} of its prescription, the latest at ${moment(times.at(-1))}.`;
+  return `${near} With it the patient will have had ${total} in a day, and the limit is ${limit}.`;
+}
+
+const bars = {
+  not_prescribed: (now) => `Its prescription is ${now.prescription_is}.`,
+  course_complete: () => 'All doses of its prescription have been released.',
+};
 
 async function outlook(order, reasons) {
   const { status, body: now } = await ask(`${taskPath(order)}/override`, { waitS: 2 });
@@ -105,9 +116,12 @@ async function outlook(order, reasons) {
   const findings = {
     dose_limit: `It would bring the patient's daily total to ${now.daily_total}, and the limit is ${now.max_daily}.`,
     interaction: clashes(now.interacting),
-    too_soon: 'It may still come sooner after another dose than its prescription allows.',
+    too_soon: nearness(now),
   };
-  return { words: reasons.map((reason) => findings[reason]).join(' '), upTo: { dose_limit: now.daily_total, interaction: now.interacting.length }, sure: true };
+  return {
+    words: reasons.map((reason) => findings[reason]).join(' '), barred: bars[now.barred]?.(now), sure: true,
+    upTo: { dose_limit: now.daily_total, interaction: now.interacting.length, too_soon: now.too_soon_after.length },
+  };
 }
 
 // What each incident that a movement raises means.

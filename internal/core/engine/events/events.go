@@ -33,6 +33,10 @@ type Task struct {
 	Committed      bool
 	Result, Reason string
 	AdmittedMS     int64
+	// Cell and Number are the origin of a call's id, as use.go says. A fact needs neither.
+	Cell   string
+	Number uint64
+	IsFact bool
 }
 
 // A Log is a cell's events.
@@ -44,13 +48,20 @@ type Log struct {
 	eras          *wire.Eras
 	shelf         *shelf.Shelf
 	homes         *homes.Homes
+	// dateOf returns a request's own date, in nanoseconds.
+	dateOf func(request []byte) int64
+	// plainThroughMS is all that it has of its own to save.
+	plainThroughMS *int64
 	// value is memory, so that an event allocates none.
 	value []byte
 }
 
-// New keeps nothing of its own to save.
-func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
-	return Log{cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h}
+// New follows that state.
+func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes, dateOf func(request []byte) int64) Log {
+	return Log{
+		cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h,
+		dateOf: dateOf, plainThroughMS: &state.PlainEventsThroughMs,
+	}
 }
 
 // own stands for the log's name in what the cell stores. So a new name is that of all its events, and it
@@ -77,14 +88,18 @@ func (l *Log) Tell(task *Task) (atMS int64) {
 	if !task.Committed && (task.Result == planning.Rejected || task.Result == planning.Failed || task.Result == planning.Unexplained) {
 		m = m.Text(3, task.Result).Text(4, task.Reason)
 	}
-	l.value = m.Int(5, atMS)
+	l.value = m.Int(5, atMS).Fixed64(11, l.useOf(task))
 	l.tell(task.Tenant, l.value, atMS)
 	return max(atMS, 1)
 }
 
 // TellIncident adds the event of one that no other cell has told of.
 func (l *Log) TellIncident(incident *wire.Incident) {
-	l.tell(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}), incident.AtMs)
+	event := &wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}
+	if incident.Raised { // Any other is known by its call's id.
+		event.Use = l.useByDate(incident.Request)
+	}
+	l.tell(incidents.TenantOf(incident), wire.Marshal(event), incident.AtMs)
 }
 
 func (l *Log) tell(tenant string, value []byte, atMS int64) {

@@ -11,7 +11,7 @@ import { capital } from './words.js';
  * @typedef {import('./outcome.js').Review} Review
  * @typedef {import('./why.js').Result} Result
  * @typedef {{name: string, tenants: string[], may_cancel: boolean, may_resolve: boolean}} User
- * @typedef {{words: string, upTo: Record<string, number>, sure: boolean}} Outlook
+ * @typedef {{words: string, upTo: Record<string, number>, sure: boolean, barred?: string}} Outlook
  */
 
 /**
@@ -92,6 +92,7 @@ async function override(review, user) {
       if (shown?.sure && !now?.sure) { // The cell would reject it if more has been found, and a task has only one override.
         return { words: [h('b', null, 'This cannot be checked again just now. '), 'Nothing was overridden. Try again in a moment.'], tone: 'warn' };
       }
+      if (now?.barred) return { words: [h('b', null, now.barred), ' Nothing was overridden, since no override passes that.'], tone: 'warn' };
       if (now?.sure && now.words !== shown?.words) {
         finding.textContent = now.words;
         shown = now;
