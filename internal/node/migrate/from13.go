@@ -4,4 +4,5 @@ package migrate
 // Each part has a file of its own, named from13_PART.go.
 var from13 = []func(*disk) error{
 	letFactsGoOn,
+	keepEventIDs,
 }
