@@ -17,7 +17,7 @@ const (
 func (c call) ifVoid() (outcome string, deadlineMS int64) {
 	t, e := c.task, c.task.engine
 	switch {
-	case slices.ContainsFunc(e.incidents.All(), c.provesPerformed()):
+	case slices.ContainsFunc(e.incidents.Proofs(), c.provesPerformed()):
 		return EarlierStands, 0
 	case !t.canFailBut(c):
 		return SentAgain, 0

@@ -49,12 +49,12 @@ func (e *Engine) findAttempt(id string) (found proof.Attempt, made bool) {
 // it turn out void there is no attempt 3.
 func (c call) takeProof() {
 	e, task := c.task.engine, c.task
-	if c.Stage != wire.Call_NEEDED || len(e.incidents.All()) == 0 {
+	if c.Stage != wire.Call_NEEDED || len(e.incidents.Proofs()) == 0 {
 		return
 	}
 	proves, performed := c.provesPerformed(), false
 	var partial *wire.Incident
-	for _, incident := range e.incidents.All() {
+	for _, incident := range e.incidents.Proofs() {
 		if !proves(incident) {
 			continue
 		}

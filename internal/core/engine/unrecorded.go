@@ -171,7 +171,7 @@ func (c call) doubtIfFollowed() {
 // actedUnrecorded reports whether a task that has no record is known to have acted under that
 // id, or as its override. To admit a resend would make its calls again.
 func (e *Engine) actedUnrecorded(tenant, id string) bool {
-	return slices.ContainsFunc(e.incidents.All(), func(incident *wire.Incident) bool {
+	return slices.ContainsFunc(e.incidents.Proofs(), func(incident *wire.Incident) bool {
 		if incident.Kind != planning.Unexplained || incident.AdmittedMs <= e.ages.ExpiredMS() {
 			return false
 		}

@@ -35,10 +35,13 @@ type Ledger struct {
 	homes *homes.Homes
 	// all is sorted by id, and so by call.
 	all []*wire.Incident
+	views
 }
 
 // New takes over the saved incidents.
-func New(h *homes.Homes, saved []*wire.Incident) Ledger { return Ledger{h, saved} }
+func New(h *homes.Homes, saved []*wire.Incident) Ledger {
+	return Ledger{homes: h, all: saved, views: viewsOf(saved)}
+}
 
 // TenantOf returns the tenant whose call the incident is about.
 func TenantOf(incident *wire.Incident) string { return callid.Tenant(incident.Call) }
@@ -76,6 +79,7 @@ func (l *Ledger) Open(incident *wire.Incident, nowMS int64) bool {
 	if !known {
 		incident.AtMs, incident.Stray = nowMS, !l.homes.Owns(TenantOf(incident))
 		l.all = slices.Insert(l.all, i, incident)
+		l.list(incident)
 	}
 	return !known
 }
@@ -91,10 +95,10 @@ func (l *Ledger) IsOpen(incident *wire.Incident) bool {
 }
 
 // CountOpen counts those that wait for a person.
-func (l *Ledger) CountOpen() int { return l.count(l.IsOpen) }
+func (l *Ledger) CountOpen() int { return countOf(l.all, l.IsOpen) }
 
-func (l *Ledger) count(counts func(*wire.Incident) bool) (count int) {
-	for _, incident := range l.all {
+func countOf(among []*wire.Incident, counts func(*wire.Incident) bool) (count int) {
+	for _, incident := range among {
 		if counts(incident) {
 			count++
 		}
@@ -109,7 +113,11 @@ func (l *Ledger) Expire(expiredMS int64, isKnown func(call string) bool) {
 		if l.IsOpen(incident) || l.homes.Stage(TenantOf(incident)) == wire.Move_COPIED {
 			return false
 		}
-		return max(incident.AtMs, incident.Closed.GetAtMs()) <= expiredMS && !isKnown(incident.Call)
+		expired := max(incident.AtMs, incident.Closed.GetAtMs()) <= expiredMS && !isKnown(incident.Call)
+		if expired {
+			l.unlist(incident)
+		}
+		return expired
 	})
 }
 
@@ -124,13 +132,11 @@ func (l *Ledger) Copy(wanted func(*wire.Incident) bool) (copies []*wire.Incident
 }
 
 // CopyOfTask is for every task that has had that id, of those that this cell answers for.
-func (l *Ledger) CopyOfTask(tenant, id string) []*wire.Incident {
-	names := ":" + tenant + ":" + id + ":"
-	return l.Copy(func(incident *wire.Incident) bool {
-		if !strings.Contains(incident.Call, names) { // This is far quicker than parsing each.
-			return false
+func (l *Ledger) CopyOfTask(tenant, id string) (copies []*wire.Incident) {
+	for _, incident := range l.byTask[taskKey{tenant, id}] {
+		if l.AnswersFor(incident) {
+			copies = append(copies, proto.CloneOf(incident))
 		}
-		itsTenant, itsID, _ := callid.Parse(incident.Call)
-		return itsTenant == tenant && itsID == id && l.AnswersFor(incident)
-	})
+	}
+	return copies
 }

@@ -1,7 +1,6 @@
 package incidents
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -28,12 +27,12 @@ func (l *Ledger) isOpenProof(incident *wire.Incident) bool {
 }
 
 // IsFull reports whether the cell must stop what raises incidents, since none is ever dropped.
-func (l *Ledger) IsFull() bool { return l.count(l.isOpenProof) >= maxOpen }
+func (l *Ledger) IsFull() bool { return countOf(l.proofs, l.isOpenProof) >= maxOpen }
 
 // Culprits returns, in order, the labels of the instances that have an equal share of the limit or more.
 func (l *Ledger) Culprits() (labels []string) {
 	open := map[string]int{}
-	for _, incident := range l.all {
+	for _, incident := range l.proofs {
 		if _, _, system := callid.Parse(incident.Call); l.isOpenProof(incident) {
 			open[wire.Label(system, incident.Instance)]++
 		}
@@ -51,7 +50,7 @@ func (l *Ledger) Culprits() (labels []string) {
 // ones is kept for replies.
 func (l *Ledger) RoomForEvidence(tenant string) error {
 	var open, reported fair.Share
-	for _, incident := range l.all {
+	for _, incident := range l.proofs {
 		if l.isOpenProof(incident) {
 			open.Take(TenantOf(incident))
 		}
@@ -71,22 +70,25 @@ func (l *Ledger) RoomForEvidence(tenant string) error {
 // MakeRoomForRaised drops one at the bound: the oldest that is closed, or else the oldest of the tenant that has the most.
 // Clients' requests cause them, so to refuse one, or to halt, would let any sender stop the cell. Its event stays.
 func (l *Ledger) MakeRoomForRaised() {
-	isRaised := func(incident *wire.Incident) bool { return incident.Raised }
-	if len(l.all) < maxRaised || l.count(isRaised) < maxRaised {
+	if len(l.all)-len(l.proofs) < maxRaised {
 		return
 	}
-	raised, byTenant := slices.DeleteFunc(slices.Clone(l.all), func(incident *wire.Incident) bool { return !isRaised(incident) }), map[string]int{}
-	for _, incident := range raised {
-		byTenant[TenantOf(incident)]++
-	}
-	crowd := func(incident *wire.Incident) int {
-		if !l.IsOpen(incident) {
-			return math.MaxInt
+	var dropped *wire.Incident
+	most := 0
+	for _, tenant := range slices.Sorted(maps.Keys(l.raised)) {
+		raised := l.raised[tenant]
+		owned := slices.ContainsFunc(raised, func(incident *wire.Incident) bool { return !incident.Stray }) && l.homes.Owns(tenant)
+		for _, incident := range raised {
+			crowd := len(raised)
+			if incident.Closed != nil || !incident.Stray && !owned {
+				crowd = math.MaxInt
+			}
+			if crowd > most || crowd == most && (incident.AtMs < dropped.AtMs || incident.AtMs == dropped.AtMs && incident.Id < dropped.Id) {
+				dropped, most = incident, crowd
+			}
 		}
-		return byTenant[TenantOf(incident)]
 	}
-	dropped := slices.MinFunc(raised, func(a, b *wire.Incident) int {
-		return cmp.Or(cmp.Compare(crowd(b), crowd(a)), cmp.Compare(a.AtMs, b.AtMs))
-	})
-	l.all = slices.DeleteFunc(l.all, func(incident *wire.Incident) bool { return incident == dropped })
+	i, _ := l.search(dropped.Id)
+	l.all = slices.Delete(l.all, i, i+1)
+	l.unlist(dropped)
 }

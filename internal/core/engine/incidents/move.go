@@ -24,10 +24,12 @@ func (l *Ledger) Adopt(incident *wire.Incident) (isNew bool) {
 	incident.Stray = false
 	i, known := l.search(incident.Id)
 	if known {
+		l.unlist(l.all[i])
 		l.all[i] = incident
 	} else {
 		l.all = slices.Insert(l.all, i, incident)
 	}
+	l.list(incident)
 	return !known
 }
 
@@ -41,7 +43,7 @@ func (l *Ledger) HandOver(tenant string) {
 // Relays returns the strays that the shim brought, each with the cell to take it to.
 // One is returned while it is open, and while it can count against a new task.
 func (l *Ledger) Relays(shim string, windowStartMS func(tenant string) int64) (relays []*wire.Relay) {
-	for _, incident := range l.all {
+	for _, incident := range l.proofs {
 		tenant := TenantOf(incident)
 		matters := incident.Closed == nil || incident.AtMs > windowStartMS(tenant)
 		if !incident.Stray || incident.Shim != shim || !matters || l.homes.Owns(tenant) {

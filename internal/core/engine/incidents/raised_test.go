@@ -8,11 +8,12 @@ import (
 )
 
 func TestRaisedIncidentsAreBoundedAndOnlyTheCrowdedTenantLosesAny(t *testing.T) {
-	var l Ledger
+	l := New(nil, nil)
 	add := func(tenant string, number int) string {
 		l.MakeRoomForRaised()
 		call := fmt.Sprintf("a:%06d:%s:m~m:formulary:1", number, tenant)
 		l.all = append(l.all, &wire.Incident{Id: call, Call: call, AtMs: int64(number), Raised: true, Stray: true})
+		l.list(l.all[len(l.all)-1])
 		return call
 	}
 	quiet, oldest := add("quiet", 1), add("noisy", 2)
