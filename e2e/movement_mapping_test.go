@@ -40,7 +40,10 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 	})
 	wantAnswer(t, c.caller.place("a1", newOrder("o1", "ann", "d0001", 1)), http.StatusOK, "dispensed")
 	untold := newOrder("r1", "ann", "d0001", 1)
-	wantAnswer(t, c.report("a2", "returned", untold, "o1"), http.StatusOK, "came_off", `"raised":["billing_not_told"]`)
+	wantAnswer(t, c.report("a2", "returned", untold, "o1"), http.StatusAccepted, "came_off")
+	if output, _ := c.command("status"); !strings.Contains(output, "billing, whose mapping lacks {kind}") {
+		t.Errorf("status says:\n%s", output)
+	}
 	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
 
 	mapWith(`, kind = "{kind}"`)
@@ -52,14 +55,19 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 		}
 		return nil
 	})
+	eventually(t, func() error {
+		if got := c.report("a5", "returned", untold, "o1"); got.status != http.StatusOK {
+			return fmt.Errorf("the return that waited gets %s", got.body)
+		}
+		return nil
+	})
 	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
-	wantAnswer(t, c.report("a5", "returned", untold, "o1"), http.StatusOK, "billing_not_told")
 	wantAnswer(t, c.report("a5", "returned", newOrder("r2", "ann", "d0001", 1), "o2"), http.StatusOK, "recorded", "came_off")
 	var got string
 	for len(bills) > 0 {
 		got += strings.TrimSpace(<-bills)
 	}
-	if got != `{"cents":101}{"cents":202}{"cents":303}{"cents":-101,"kind":"returned"}` {
+	if got != `{"cents":101}{"cents":202}{"cents":-101,"kind":"returned"}{"cents":303}{"cents":-101,"kind":"returned"}` {
 		t.Errorf("billing got %s", got)
 	}
 }

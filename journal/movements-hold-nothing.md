@@ -29,7 +29,7 @@ We guessed that nothing need be converted, and a0470668's packed disks refused t
 Now the queue notes the last place that owes each system. While a ready system is owed, it goes round, and a task that needs one which is away is parked again. That costs up to 2,000 steps a second, and ends with the last such bill.
 
 **Doubts at a hung register.** Parked movements always have a call to probe with, and without `settle` each lost probe needs a person: one for each `timing.call`. So facts' probes are spaced as deferred bills' are, up to 64 s.
-That gap first applied to the whole instance, which would have kept controlled orders waiting for a minute after the register's return. `RestsFromFacts` applies it to facts alone.
+That gap first applied to the whole instance, which would have kept controlled orders waiting for a minute after the register's return. `TakesNoFact` applies it to facts alone.
 
 ## The checkers
 

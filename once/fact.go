@@ -26,8 +26,8 @@ func IsFact(id string) bool { return callid.IsFact(id) }
 // Its calls are in no order, even under total ordering, and can be deferred whatever their system. So it holds up nobody once it
 // has committed. A call that is put [Call.InOrder] gives that up, and holds its lane for as long as the fact waits.
 //
-// A call is left out if its system's mapping would not send the field that is tagged once:"fact". That raises
-// the incident CALL_not_told. So the rules must Start such a call, and not wait for its reply.
+// A call waits for as long as its system's mapping would not send the field that is tagged once:"fact". So the rules should
+// Start such a call and not wait for its reply, which lets the fact wait on disk.
 //
 // It may name another task, for App.Receive. If it supersedes that, its admission cancels it as [Server.Cancel] would.
 func (p *Plan) Fact(names string, supersedes bool) {

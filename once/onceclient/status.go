@@ -100,6 +100,8 @@ type Holdup struct {
 	Call string `json:"call,omitempty"`
 	// Slow says that the system is in reach, and only busy or slow to answer.
 	Slow bool `json:"slow,omitempty"`
+	// Unsent names a field that the system's mapping must send before facts can call it.
+	Unsent string `json:"unsent,omitempty"`
 }
 
 // Fence is the evidence that a cell has forgotten something.

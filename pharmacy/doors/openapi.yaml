@@ -1886,6 +1886,7 @@ components:
             properties:
               system: {type: string, description: "Empty if they wait for no system, as behind a fault of the rules."}
               slow: {type: boolean, description: "The system is in reach, and only busy or slow to answer."}
+              unsent: {type: string, description: "A field that the system's mapping must send before movements can call it."}
               waiting: {type: integer, format: int64, description: The orders that it holds up.}
               one_call: {type: boolean, description: "They wait behind one unanswered call, and not for the system as a whole."}
               call: {type: string, description: "That call, if it holds up more than one order and the token may know of it."}

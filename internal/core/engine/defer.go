@@ -20,6 +20,10 @@ func (c call) deferrable() bool {
 	return c.task.engine.pool.MayDeferFor(c.spec.system, c.task.isFact) && !c.hasLane
 }
 
+func (c call) isHeldAsFact() bool {
+	return c.task.isFact && c.task.engine.pool.TakesNoFact(c.instance())
+}
+
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
@@ -51,7 +55,7 @@ func (t liveTask) parkIfDeferred() {
 		if in := t.call(i).instance(); remains(i) {
 			t.isListed = true
 			in.AwaitParking(t.number)
-			due = due || t.engine.pool.Defers(in)
+			due = due || t.engine.pool.Defers(in) || t.call(i).isHeldAsFact()
 		}
 	}
 	if !due {

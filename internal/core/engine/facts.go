@@ -18,19 +18,20 @@ import (
 // Other tasks end a long wait by failing. A fact can't, so once it has let go of its claims it must hold up nobody: its calls join
 // no lane unless its Plan names one, total ordering does not wait for its end, and it waits for a system on the disk.
 //
-// No log has enough to rebuild one. So a restored cell waits for its sender to send it again, and tells the rules that it may be a repeat.
+// No log has enough to rebuild one. So a replay keeps only its id, and when its sender sends it again the rules are told that it may be a repeat.
 
 // Recorded is the result of a fact that has succeeded.
 const Recorded = "recorded"
 
 // receiveFact lets the rules complete a new fact's request. No date is too old for one.
-func (e *Engine) receiveFact(tenant string, program Program) (request []byte) {
+func (e *Engine) receiveFact(tenant, id string, at ondisk.Stored, program Program) (request []byte) {
 	plan, named := program.Plan(), &wire.Task{}
 	if plan.Names != "" {
 		named = e.cancellable(tenant, plan.Names)
 	}
-	forgottenMS := max(e.ages.ForgottenMS(tenant), e.ages.PassedOverMS(tenant), e.ages.LostUntilMS(tenant))
-	return program.Receive(named.Request, forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS))
+	wasLogged := e.ages.LostUntilMS(tenant) != 0 && e.nameEntry(tenant, id).LostFact // That holds whatever its date.
+	mayRepeat := wasLogged || e.ages.MayRepeatFact(tenant, plan) || e.mayRepeatLapsed(at, plan)
+	return program.Receive(named.Request, mayRepeat)
 }
 
 // beginFact ends its admission.
@@ -109,23 +110,9 @@ func (t liveTask) raise(kind string) {
 	}
 }
 
-// notTold follows a call's name, in the incident of a fact that has left it out.
-const notTold = "_not_told"
-
-// leaveOutIfMisleading is for a call that could be bound now, so it goes by the very shim that would word it.
-// A system that can't be told that the call is a fact's would take it for another task's.
-func (c call) leaveOutIfMisleading() (leftOut bool) {
-	if c.instance().Abilities.GetUnsentMark() == "" || !callid.IsFact(c.task.id()) {
-		return false
-	}
-	c.drop()
-	c.task.engine.pass.made &^= 1 << c.spec.index
-	c.task.raise(c.spec.Name + notTold)
-	return true
-}
-
+// wasLeftOut is true only of a fact of format 13, which raised an incident in place of a call that its shim could not word.
 func (c call) wasLeftOut() bool {
-	return c.Stage == wire.Call_DROPPED && slices.Contains(c.task.rare().Raised, c.spec.Name+notTold)
+	return c.Stage == wire.Call_DROPPED && slices.Contains(c.task.rare().Raised, c.spec.Name+"_not_told")
 }
 
 // isOfLostFact reports whether an attempt was made for a fact that a restore has lost. The cell may hold its resend.

@@ -211,45 +211,6 @@ func prescribedTwice(t *testing.T, c *et.Cell) pharmacy.Order {
 	return prescribed(c, "o1", 2)
 }
 
-func TestASystemThatCannotBeToldAMovementsKindIsNotCalledForIt(t *testing.T) {
-	c := et.New(t)
-	openWithNoKind := func(system string) {
-		number := c.Epoch(system).Number + 1
-		c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-			System: system, Number: number, Nonce: number, Abilities: &wire.Abilities{UnsentMark: "kind"},
-		}}})
-		c.PassChallenge(system)
-	}
-	c.Close("register")
-	c.Close("billing")
-	for _, id := range []string{"t1", "t2"} { // These come before the shims have said what they can send.
-		offerMovement(t, c, movementOf(c, id, pharmacy.Taken, 1, ""))
-		answerOnlyVote(c, "formulary", id+"~m", dearer)
-	}
-	c.Tick(time.Minute)
-	openWithNoKind("register")
-	c.Tick(time.Second)
-	openWithNoKind("billing")
-	for range 30 {
-		c.Tick(100 * time.Millisecond)
-	}
-	for _, id := range []string{"t1~m", "t2~m"} {
-		if c.Want(id, "recorded"); len(c.IncidentsOf(et.Hospital, id)) != 2 {
-			t.Errorf("%s has raised %v", id, c.IncidentsOf(et.Hospital, id))
-		}
-	}
-	wantMoved(t, c, movementOf(c, "r1", pharmacy.Returned, 1, "t1~m"), dearer, "came_off billing_not_told register_not_told")
-	wantChart(t, c, "ann", "t2~m:1")
-
-	c.Place(c.Order("o1", "ann", "warfarin"), dearer)
-	answerOnlyVote(c, "cabinet", "o1", et.Released)
-	answerOnlyVote(c, "billing", "o1", et.Done)
-	answerOnlyVote(c, "register", "o1", et.Done)
-	c.Close("billing")
-	c.Open("billing", et.Settle)
-	wantMoved(t, c, movementOf(c, "r2", pharmacy.Returned, 1, "o1"), dearer, "came_off $-999 register_not_told")
-}
-
 func TestWhatComesOffUnderALinkedIDStaysOffAfterAnUnlink(t *testing.T) {
 	c := et.New(t)
 	order := c.Order("o1", "bob", "warfarin")

@@ -212,3 +212,58 @@ func savedState(t *testing.T, c *et.Cell) *wire.EngineState {
 	}
 	return state
 }
+
+func openWithNoKind(c *et.Cell, system string) {
+	number := c.Epoch(system).Number + 1
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+		System: system, Number: number, Nonce: number, Abilities: &wire.Abilities{UnsentMark: "kind"},
+	}}})
+	c.PassChallenge(system)
+}
+
+func TestAMovementWaitsUntilItsSystemsCanBeToldItsKind(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 100 })
+	report := func(id string) {
+		offerMovement(t, c, movementOf(c, id, pharmacy.Taken, 1, ""))
+		answerOnlyVote(c, "formulary", id+"~m", dearer)
+	}
+	drain := func() (bills, entries int) {
+		for range 10 {
+			c.Tick(100 * time.Millisecond)
+			bills, entries = bills+answerAll(c, "billing", et.Done), entries+answerAll(c, "register", et.Done)
+		}
+		return bills, entries
+	}
+	c.Close("register")
+	c.Close("billing")
+	report("t1") // This comes before the shims have said what they can send.
+	outlastReconnecting(c)
+	c.Place(c.Order("deferred", "bob", "aspirin"), et.Priced)
+	answerOnlyVote(c, "cabinet", "deferred", et.Released)
+	openWithNoKind(c, "register")
+	openWithNoKind(c, "billing")
+	report("t2")
+	if bills, entries := drain(); bills != 1 || entries != 0 || c.Parked() != 2 {
+		t.Fatalf("there were %d bills and %d entries, and %d tasks are parked", bills, entries, c.Parked())
+	}
+	c.Want("deferred", "dispensed")
+	dispenseControlled(c, c.Order("o1", "bob", "warfarin"))
+	resumed := savedState(t, c).Parking.Resumed
+	if c.TimeOut(); savedState(t, c).Parking.Resumed != resumed {
+		t.Error("the movements go round the queue")
+	}
+	if found := c.Holdups(); len(found) != 1 || found[0] != (engine.Holdup{System: "billing", Unsent: "kind", Tasks: 2}) {
+		t.Errorf("the holdups are %+v", found)
+	}
+
+	c.Open("billing", et.Neither)
+	if bills, entries := drain(); bills != 2 || entries != 0 {
+		t.Errorf("once billing could be told there were %d bills and %d entries", bills, entries)
+	}
+	c.Open("register", et.Neither)
+	if bills, entries := drain(); bills != 0 || entries != 2 || len(c.Incidents()) > 0 {
+		t.Errorf("once the register could there were %d bills and %d entries, and the incidents %v", bills, entries, c.Incidents())
+	}
+	c.Want("t1~m", "recorded")
+	c.Want("t2~m", "recorded")
+}

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/waiting"
@@ -19,8 +18,10 @@ type Holdup struct {
 	// Call is the unanswered call that they wait behind. It is empty if they wait for the system itself.
 	Call string
 	// Slow says that the system is in reach, and only busy or slow to answer.
-	Slow  bool
-	Tasks int
+	Slow bool
+	// Unsent names a field of facts' calls that its mapping lacks, if that is why they wait.
+	Unsent string
+	Tasks  int
 }
 
 // maxHoldups keeps the list short when every lane has a doubt.
@@ -48,11 +49,8 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 		if waiting.Waits(e.state, queue.Tenant) {
 			continue
 		}
-		route := e.pool.RouteOf(queue.Tenant)
-		if i := slices.IndexFunc(route, func(in *instances.Instance) bool {
-			return slices.Contains(queue.Systems, in.System) && e.pool.OutOfReach(in)
-		}); i >= 0 && parking.Owed(queue) > 0 {
-			count(Holdup{System: route[i].Label}, parking.Owed(queue))
+		if in, unsent := e.pool.AwaitedBy(queue); in != nil && parking.Owed(queue) > 0 {
+			count(Holdup{System: in.Label, Unsent: unsent}, parking.Owed(queue))
 		}
 	}
 	slices.SortStableFunc(holdups, func(a, b Holdup) int { return b.Tasks - a.Tasks })

@@ -55,7 +55,7 @@ func (c call) retryLater(retryAfterMS uint32) {
 func (c call) wasTurnedAway() bool { return c.rare().PausedUntilMs != 0 }
 
 func (c call) mustPause() bool {
-	if c.awaitsOthersTurn() || c.task.isFact && c.task.engine.pool.RestsFromFacts(c.instance()) {
+	if c.awaitsOthersTurn() || c.isHeldAsFact() {
 		return true
 	}
 	return c.wasTurnedAway() && (c.task.engine.isAhead(c.rare().PausedUntilMs) || c.isTenantResting())

@@ -15,7 +15,7 @@ func (e *Engine) RetentionMS() int64 { return e.ages.RetentionMS() }
 // mayRepeatLapsed stands in for the forgotten date that a lapsed copy will raise once its slot expires.
 func (e *Engine) mayRepeatLapsed(at ondisk.Stored, plan *planning.Plan) bool {
 	if at.Lapsed == nil || plan.Undated {
-		return false
+		return at.Lapsed != nil && plan.Fact
 	}
 	record, program := e.decodeRecord(at.Lapsed)
 	return plan.DatedNS <= ondisk.DateMS(e.state.Settings, record, program.Plan())*ondisk.NsPerMS

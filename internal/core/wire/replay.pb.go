@@ -187,7 +187,9 @@ type Trace struct {
 	// a position that it remembers does not show that the task has ended.
 	LeftOwing bool `protobuf:"varint,2,opt,name=left_owing,json=leftOwing,proto3" json:"left_owing,omitempty"`
 	// If set, the task is an override whose own turn is still to come, and this turn is of a task that it overrides.
-	Overridden    *Overridden `protobuf:"bytes,530,opt,name=overridden,proto3" json:"overridden,omitempty"`
+	Overridden *Overridden `protobuf:"bytes,530,opt,name=overridden,proto3" json:"overridden,omitempty"`
+	// It has only one act of a fact that the cell has forgotten, and no true reply. The cell keeps no more than its id.
+	OfLostFact    bool `protobuf:"varint,1413,opt,name=of_lost_fact,json=ofLostFact,proto3" json:"of_lost_fact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Trace) GetOverridden() *Overridden {
 		return x.Overridden
 	}
 	return nil
+}
+
+func (x *Trace) GetOfLostFact() bool {
+	if x != nil {
+		return x.OfLostFact
+	}
+	return false
 }
 
 // Overridden is what the action logs show of a rejected task. See engine/override_replay.go.
@@ -322,14 +331,16 @@ const file_replay_proto_rawDesc = "" +
 	"\aretired\x18\xfe\x03 \x03(\tR\aretired\x12&\n" +
 	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12.\n" +
 	"\bleft_out\x18\x9e\x05 \x01(\v2\x12.unidose.TenantSetR\aleftOut\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"\x8b\x01\n" +
+	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"\xae\x01\n" +
 	"\x05Trace\x12-\n" +
 	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battempts\x12\x1d\n" +
 	"\n" +
 	"left_owing\x18\x02 \x01(\bR\tleftOwing\x124\n" +
 	"\n" +
 	"overridden\x18\x92\x04 \x01(\v2\x13.unidose.OverriddenR\n" +
-	"overridden\"g\n" +
+	"overridden\x12!\n" +
+	"\fof_lost_fact\x18\x85\v \x01(\bR\n" +
+	"ofLostFact\"g\n" +
 	"\n" +
 	"Overridden\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +

@@ -127,6 +127,9 @@ func (this *Trace) EqualVT(that *Trace) bool {
 	if !this.Overridden.EqualVT(that.Overridden) {
 		return false
 	}
+	if this.OfLostFact != that.OfLostFact {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -326,6 +329,18 @@ func (m *Trace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfLostFact {
+		i--
+		if m.OfLostFact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Overridden != nil {
 		size, err := m.Overridden.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -492,6 +507,9 @@ func (m *Trace) SizeVT() (n int) {
 	if m.Overridden != nil {
 		l = m.Overridden.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OfLostFact {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -984,6 +1002,26 @@ func (m *Trace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfLostFact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfLostFact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

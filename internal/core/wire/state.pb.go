@@ -1137,9 +1137,11 @@ type ParkedQueue struct {
 	// The systems that its tasks owe calls to, and the longest call_names and the oldest version that any of them has had.
 	Systems []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
 	// For each of those, the place after the last task that owes it a call. One that is missing stands for the tail.
-	OwedUntil     []uint64 `protobuf:"varint,1410,rep,packed,name=owed_until,json=owedUntil,proto3" json:"owed_until,omitempty"`
-	CallNames     string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
-	OldestVersion uint32   `protobuf:"varint,650,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	OwedUntil []uint64 `protobuf:"varint,1410,rep,packed,name=owed_until,json=owedUntil,proto3" json:"owed_until,omitempty"`
+	// The same, but for the tasks that are no facts.
+	TasksOwedUntil []uint64 `protobuf:"varint,1411,rep,packed,name=tasks_owed_until,json=tasksOwedUntil,proto3" json:"tasks_owed_until,omitempty"`
+	CallNames      string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
+	OldestVersion  uint32   `protobuf:"varint,650,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	// Unless zero, the version of the move that is bringing the tasks, which has copied the
 	// source's queue up to that place.
 	Arriving uint64 `protobuf:"varint,8,opt,name=arriving,proto3" json:"arriving,omitempty"`
@@ -1227,6 +1229,13 @@ func (x *ParkedQueue) GetSystems() []string {
 func (x *ParkedQueue) GetOwedUntil() []uint64 {
 	if x != nil {
 		return x.OwedUntil
+	}
+	return nil
+}
+
+func (x *ParkedQueue) GetTasksOwedUntil() []uint64 {
+	if x != nil {
+		return x.TasksOwedUntil
 	}
 	return nil
 }
@@ -2658,7 +2667,9 @@ type NameEntry struct {
 	// The latest cancelled ids that were known by the name too.
 	StandsFor []string `protobuf:"bytes,116,rep,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	// Only in an entry that tells a move of a revision. See engine/revise.go.
-	Revised       *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
+	Revised *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
+	// A replay has seen a call of a fact with this id, which the cell had forgotten.
+	LostFact      bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2726,6 +2737,13 @@ func (x *NameEntry) GetRevised() *DocketName {
 		return x.Revised
 	}
 	return nil
+}
+
+func (x *NameEntry) GetLostFact() bool {
+	if x != nil {
+		return x.LostFact
+	}
+	return false
 }
 
 // Overriding is what makes a task the override of another, its first. See engine/override.go.
@@ -4290,7 +4308,7 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xe9\x02\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\x94\x03\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
@@ -4299,7 +4317,8 @@ const file_state_proto_rawDesc = "" +
 	"\fbefore_fence\x18\x05 \x01(\x04R\vbeforeFence\x12\x18\n" +
 	"\asystems\x18\x06 \x03(\tR\asystems\x12\x1e\n" +
 	"\n" +
-	"owed_until\x18\x82\v \x03(\x04R\towedUntil\x12\x1d\n" +
+	"owed_until\x18\x82\v \x03(\x04R\towedUntil\x12)\n" +
+	"\x10tasks_owed_until\x18\x83\v \x03(\x04R\x0etasksOwedUntil\x12\x1d\n" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12&\n" +
 	"\x0eoldest_version\x18\x8a\x05 \x01(\rR\roldestVersion\x12\x1a\n" +
@@ -4465,14 +4484,15 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xe4\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
 	"\bchildren\x18s \x03(\tR\bchildren\x12\x1d\n" +
 	"\n" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
-	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevisedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
+	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\x1c\n" +
+	"\tlost_fact\x18\x84\v \x01(\bR\blostFactJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +

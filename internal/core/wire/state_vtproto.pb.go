@@ -566,6 +566,15 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 			return false
 		}
 	}
+	if len(this.TasksOwedUntil) != len(that.TasksOwedUntil) {
+		return false
+	}
+	for i, vx := range this.TasksOwedUntil {
+		vy := that.TasksOwedUntil[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1212,6 +1221,9 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 		}
 	}
 	if !this.Revised.EqualVT(that.Revised) {
+		return false
+	}
+	if this.LostFact != that.LostFact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2642,14 +2654,14 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OwedUntil) > 0 {
+	if len(m.TasksOwedUntil) > 0 {
 		var pksize2 int
-		for _, num := range m.OwedUntil {
+		for _, num := range m.TasksOwedUntil {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.OwedUntil {
+		for _, num := range m.TasksOwedUntil {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2659,6 +2671,28 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.OwedUntil) > 0 {
+		var pksize4 int
+		for _, num := range m.OwedUntil {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.OwedUntil {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x58
 		i--
@@ -4023,6 +4057,18 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostFact {
+		i--
+		if m.LostFact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Revised != nil {
 		size, err := m.Revised.MarshalToSizedBufferVT(dAtA[:i])
@@ -5746,6 +5792,13 @@ func (m *ParkedQueue) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.TasksOwedUntil) > 0 {
+		l = 0
+		for _, e := range m.TasksOwedUntil {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6306,6 +6359,9 @@ func (m *NameEntry) SizeVT() (n int) {
 	if m.Revised != nil {
 		l = m.Revised.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostFact {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9953,6 +10009,82 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedUntil", wireType)
+			}
+		case 1411:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.TasksOwedUntil = append(m.TasksOwedUntil, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TasksOwedUntil) == 0 {
+					m.TasksOwedUntil = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TasksOwedUntil = append(m.TasksOwedUntil, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TasksOwedUntil", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -13611,6 +13743,26 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostFact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18876,6 +19028,26 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostFact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

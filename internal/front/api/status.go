@@ -19,6 +19,7 @@ type holdup struct {
 	OneCall bool   `json:"one_call"`
 	Call    string `json:"call,omitempty"`
 	Slow    bool   `json:"slow,omitempty"`
+	Unsent  string `json:"unsent,omitempty"`
 }
 
 type failing struct {
@@ -34,7 +35,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	}
 	var holdups []holdup
 	for _, found := range status.Holdups {
-		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow}
+		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow, Unsent: found.Unsent}
 		// A call's id names a task, and any token may ask for the status. A call that holds up
 		// only its own task is left to the list of doubts, whose readers are in the trail.
 		tenant, _, _ := callid.Parse(found.Call)

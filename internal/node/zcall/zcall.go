@@ -44,7 +44,8 @@ func (q Question) Encode(application, system, controlID string) ([]byte, error) 
 		header.Type = er7.Text(name, settleEvent)
 		return er7.Append(header.Start(), name, er7.Text(q.Call)), nil
 	}
-	return appendObservations(er7.Append(header.Start(), name, er7.Text(q.Call)), q.Request)
+	message, err := appendObservations(er7.Append(header.Start(), name, er7.Text(q.Call)), q.Request)
+	return er7.Declared(message), err
 }
 
 // DecodeQuestion is the reverse of Encode.

@@ -58,7 +58,7 @@ func TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterARepla
 			b.Tick(11 * time.Hour)
 			d.restore(b)
 			confirmTime(b, true)
-			r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+			r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Despite: []string{recovery.DespiteLostAt}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 			for system := range replies {
 				r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 			}
@@ -88,7 +88,7 @@ func TestTheLostTimeAgesAMovedDoseInACellThatHasMadeNoCall(t *testing.T) {
 	stand(b, 10*time.Hour)
 	d.restore(b)
 	confirmTime(b, true)
-	r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+	r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Despite: []string{recovery.DespiteLostAt}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

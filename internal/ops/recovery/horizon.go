@@ -16,28 +16,29 @@ const waitNewsGap = 30 * time.Second
 
 var errFencedAfresh = errors.New("a witness saw the lost history go on after the cell was fenced: stop its old machines, fetch the logs again, and run this again")
 
-// DespiteLostAt is the name in Despite by which LostAt stands, though a log has a later call.
+// DespiteLostAt is the name in Despite by which LostAt stands, though there is a sign of later work.
 const DespiteLostAt = "lost-at"
 
 // lostAtSlack is the error that the horizon allows the lost cell's time.
 const lostAtSlack = 5 * time.Second
 
-// checkLostAt refuses a time of loss that the logs show to be false, if a task could act twice by it.
+// checkLostAt refuses a time of loss that the logs or the cell's own disks show to be false. Even whole logs need
+// the horizon, since none shows a task that was cancelled, or that failed before it acted.
 func (s *search) checkLostAt() error {
-	if s.LostAt.IsZero() || !s.restsOnHorizon || slices.Contains(s.Despite, DespiteLostAt) {
+	if s.LostAt.IsZero() || slices.Contains(s.Despite, DespiteLostAt) {
 		return nil
 	}
-	var last time.Time
+	last, sign := time.UnixMicro(s.cell.RememberedUS), "the cell's disks show it at work at"
 	for label := range s.Logs {
 		if us := s.lastCallUS(label); us != 0 {
 			if at := time.UnixMicro(us + s.slowUS[label] - s.fastUS[label]); at.After(last) {
-				last = at
+				last, sign = at, "the logs have a call of this cell at"
 			}
 		}
 	}
 	if last.After(s.LostAt.Add(lostAtSlack)) {
-		return fmt.Errorf("--lost-at %s is too early, since the logs have a call of this cell at %s: check its time zone, or leave it out. In a drill, add --despite %s",
-			s.LostAt.UTC().Format(time.RFC3339), last.UTC().Format(time.RFC3339), DespiteLostAt)
+		return fmt.Errorf("--lost-at %s is too early, since %s %s: check its time zone, or leave it out. In a drill, add --despite %s",
+			s.LostAt.UTC().Format(time.RFC3339), sign, last.UTC().Format(time.RFC3339), DespiteLostAt)
 	}
 	return nil
 }

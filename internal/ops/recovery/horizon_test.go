@@ -90,23 +90,30 @@ func TestAnOverrideOfAnEarlierOrderDoesNotLeaveAgainThoughTheLogsLackIt(t *testi
 	}
 }
 
-func TestATimeOfLossThatTheLogsContradictIsRefusedIfADoseCouldLeaveTwice(t *testing.T) {
-	for _, hasMarks := range []bool{false, true} {
+func TestATimeOfLossThatTheLogsOrTheDisksContradictIsRefused(t *testing.T) {
+	for _, sign := range []string{"an unmarked log", "a marked log", "the disks"} {
 		w := newWard(t)
-		backup := w.Backup()
+		w.dispense("kept", "bob", et.Free)
 		w.Tick(time.Hour)
-		w.dispense("lost", "ann", et.Free)
+		if sign == "the disks" { // No log shows an order that was cancelled before it made a call.
+			w.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "cancelled"}}})
+		}
+		backup := w.Backup()
+		if sign != "the disks" {
+			w.dispense("lost", "ann", et.Free)
+		}
 		loss := w.Now
 		w.restore(backup)
-		inEarnest := func(r *recovery.Replay) { r.Despite = nil }
-		if hasMarks {
-			w.unfence(inEarnest, w.settling, lostAt(loss.Add(-time.Hour)))
-			continue
+		inEarnest := func(r *recovery.Replay) {
+			if r.Despite = nil; sign == "a marked log" {
+				w.settling(r)
+			}
 		}
 		r := w.newReplay()
+		inEarnest(&r)
 		r.Despite, r.LostAt = []string{"billing:empty", "register:empty"}, loss.Add(-6*time.Second)
 		if err := r.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "too early") || w.Halt() != engine.Fenced {
-			t.Fatalf("the replay ended with %v, and the halt is %q", err, w.Halt())
+			t.Fatalf("with %s the replay ended with %v, and the halt is %q", sign, err, w.Halt())
 		}
 		w.unfence(inEarnest, lostAt(loss))
 	}

@@ -43,7 +43,6 @@ func (s *search) checkMarks(found surveyedLog) {
 		case isEmpty && s.getsFirstCalls(in):
 			s.suspect(label+":empty", "%s", s.App.Say("its log is empty, though each {task} begins there, and nothing shows that it was idle"))
 		}
-		s.restsOnHorizon = s.restsOnHorizon || !marked && s.getsFirstActs(in)
 		if (isEmpty || mark == "") && !s.hasWordFor(label) {
 			s.unproven[label] = found.reached[label]
 		}
@@ -76,12 +75,6 @@ func (s *search) lastCallUS(label string) (us int64) {
 		us = max(us, s.spans[file].lastUS)
 	}
 	return us
-}
-
-func (s *search) getsFirstActs(in *wire.Instance) bool {
-	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool {
-		return !spec.Harmless && s.isFirstAct(spec) && callid.System(spec.Name) == in.System
-	})
 }
 
 // hasWordFor reports whether the operator has said that the log is whole, in answer to another sign.

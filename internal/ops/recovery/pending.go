@@ -41,8 +41,11 @@ func (s *search) checkPending() error {
 func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Action) {
 	isAct := func(line outside.Action) bool { return !actionlog.IsHarmless(s.App, line.Call) }
 	mayBeRejected := task.Position == 0 && len(lines) > 0 && !slices.ContainsFunc(lines, isAct)
+	// The logs don't show what a fact makes next, nor a task that the cell knows to have acted though they lack that.
+	hash := actionlog.HashOfTask(task.Tenant, task.ID)
+	mayMakeAny := callid.IsFact(task.ID) || s.unloggedActs[hash]
 	for _, spec := range s.App.Rules.Calls() {
-		if factMayMake := callid.IsFact(task.ID) && !spec.Harmless && !hasCall(lines, spec.Name); !factMayMake && !s.mayComeNext(lines, spec) {
+		if mayMake := mayMakeAny && !spec.Harmless && !hasCall(lines, spec.Name); !mayMake && !s.mayComeNext(lines, spec) {
 			continue
 		}
 		for _, label := range s.logsOf(callid.System(spec.Name), task.Tenant) {

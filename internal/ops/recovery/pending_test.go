@@ -106,6 +106,21 @@ func TestAPendingBillIsNotRepeatedByABlankSparesLog(t *testing.T) {
 	w.Want("owing", "dispensed")
 }
 
+func TestAPendingBillNeedsTheOperatorsWordThoughItsReleaseIsInNoLog(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	stale := w.newReplay().Logs
+	w.Offer(w.Order("owing", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	w.answer("cabinet", et.Released)
+	backup, release := w.Backup(), w.Call("cabinet", "owing", 1)
+	w.finish()
+	w.restore(backup)
+	w.wantSign("billing:pending", all(unvouched, despite(release), despite("cabinet:pending"), despite("register:pending"), func(r *recovery.Replay) {
+		r.Logs["cabinet"], r.Logs["billing"] = stale["cabinet"], stale["billing"]
+	}))
+}
+
 func TestABillThatHasWaitedSinceTheCellBeganIsMadeOnTheOperatorsWord(t *testing.T) {
 	w := newWard(t, deferBilling)
 	w.takeBillingAway()

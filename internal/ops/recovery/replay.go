@@ -176,7 +176,7 @@ func (r Replay) show(ctx context.Context, found *search, lift *wire.Fence) (err 
 			return err
 		}
 	}
-	return nil
+	return found.showLostFacts(ctx, lift)
 }
 
 func (r Replay) lift(ctx context.Context, found *search, lift *wire.Fence) error {

@@ -56,6 +56,8 @@ type search struct {
 	// These are sets of tasks, by HashOfTask. A person has said that a task of onWord made a call
 	// which the log lacks.
 	unfinished, onWord, wanted map[uint64]bool
+	// unloggedActs has the tasks that the cell knows to have changed something by a call which the logs lack.
+	unloggedActs map[uint64]bool
 	// old has the forgotten tasks that acted before the logs are said to be whole. The position of
 	// one that has been in a move does not show whether it is forgotten, so each of those is here.
 	old map[uint64]bool
@@ -64,6 +66,8 @@ type search struct {
 	forgottenActs, brought map[uint64]bool
 	// overridden has the tasks whose overrides are in wanted or in old.
 	overridden map[uint64]bool
+	// lostFacts has one act of each fact that the cell has forgotten, by HashOfTask.
+	lostFacts map[uint64]*wire.Evidence
 	// outlines is by label.
 	outlines map[string]*outline
 	// spans is by file.
@@ -81,8 +85,6 @@ type search struct {
 	empty map[string]*emptyLog
 	// unproven has the logs that pass though nothing shows them to be whole, each with the highest position that acted in it.
 	unproven map[string]uint64
-	// restsOnHorizon says that a log of first acts may be stale, so only the horizon keeps a resend from acting again.
-	restsOnHorizon bool
 	// signs are those that a log is not whole.
 	signs []error
 	told  map[string]bool
@@ -109,12 +111,13 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 		return nil, err
 	}
 	s := &search{
-		Replay: r, scope: covered, unread: map[string]bool{}, restsOnHorizon: len(r.Without) > 0, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
+		Replay: r, scope: covered, unread: map[string]bool{}, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
 		owned: map[string]bool{}, hasLeft: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
-		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{},
+		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64]*wire.Evidence{},
+		unloggedActs: map[uint64]bool{},
 	}
 	read := byLabel(covered.instances)
 	for _, in := range r.Instances() {
@@ -350,6 +353,11 @@ func (s *search) searchLog(ctx context.Context, system string, found surveyedLog
 	for _, attempt := range s.cell.OnWord {
 		s.onWord[taskOf(attempt.Call)] = true
 	}
+	for _, attempt := range slices.Concat(s.cell.OnWord, s.cell.Lacking) {
+		if !actionlog.IsHarmless(s.App, attempt.Call) {
+			s.unloggedActs[taskOf(attempt.Call)] = true
+		}
+	}
 	for _, attempt := range s.cell.Lacking {
 		label := wire.Label(system, attempt.Instance)
 		s.suspectLack([]string{label}, attempt.Call, "the cell knows that it was performed, and the log of %s lacks it", label)
@@ -489,7 +497,8 @@ func (s *search) findWanted(in *wire.Instance, surveyed surveyedLog) error {
 		}
 		task := taskOf(action.Call)
 		if callid.IsOfFact(action.Call) && !known && !s.unfinished[task] {
-			return // No log can rebuild a fact. Its sender sends it again.
+			s.noteLostFact(in, action)
+			return
 		}
 		mayOweSinceLongAgo := s.unfinished[task] && !s.cell.IsRecent(action)
 		if (!known || surveyed.Disputed[hash] || mayOweSinceLongAgo) && !actionlog.IsHarmless(s.App, action.Call) {

@@ -91,6 +91,8 @@ func describe(holdup onceclient.Holdup) string {
 	switch {
 	case holdup.System == "":
 		return "something other than a system: look for an open incident, with `incidents`"
+	case holdup.Unsent != "":
+		return fmt.Sprintf("%s, whose mapping lacks {%s}: add that, and restart its shims", holdup.System, holdup.Unsent)
 	case holdup.Slow:
 		return holdup.System + ", which is busy or slow"
 	case !holdup.OneCall:

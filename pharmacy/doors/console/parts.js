@@ -132,8 +132,8 @@ const raised = {
   unwitnessed_waste: 'A controlled drug was wasted with no witness. The dose still counts as the patient\'s.',
   unknown_price: 'The dose came off, but its price is not known, so nothing was credited. Check the patient\'s bill.',
   calls_not_made: 'It may have been recorded before a restore, or long ago, so billing and the register were not told. Check that each has it once.',
-  billing_not_told: 'Billing\'s mapping does not send {kind}, so billing was not told. Enter it there by hand, and mend the mapping.',
-  register_not_told: 'The register\'s mapping does not send {kind}, so it has no entry. Enter it there by hand, and mend the mapping.',
+  billing_not_told: 'Billing\'s mapping did not send {kind}, so billing was not told. Enter it there by hand.',
+  register_not_told: 'The register\'s mapping did not send {kind}, so it has no entry. Enter it there by hand.',
 };
 
 export default {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -141,6 +142,12 @@ func (a *Ages) IsFromBeforeAChange(datedNS int64) bool {
 // MayBeForgotten reports whether a task of that date may have run, and have no record.
 func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
 	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
+}
+
+// MayRepeatFact reports whether a fact with that plan is dated so that it may have been recorded, and then forgotten or lost.
+func (a *Ages) MayRepeatFact(tenant string, plan *planning.Plan) bool {
+	forgottenMS := max(a.ForgottenMS(tenant), a.PassedOverMS(tenant), a.LostUntilMS(tenant))
+	return forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS)
 }
 
 // AllFormerlyAgreed has even those that FormerlyAgreed leaves out, and that the next change will drop.

@@ -3,6 +3,7 @@ package instances
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -57,25 +58,40 @@ func (p *Pool) HasRoom(in *Instance) bool {
 // A task that needs one which is away then goes to the back of the queue, so those behind it don't wait for that system too.
 func (p *Pool) TakesNextOf(queue *wire.ParkedQueue) bool {
 	anyIsReady := len(queue.Systems) == 0
-	for _, name := range queue.Systems {
+	for i, name := range queue.Systems {
 		s := p.System(name)
 		if s == nil {
 			anyIsReady = true // Its tasks will meet a fault.
 			continue
 		}
 		switch in := p.RouteOf(queue.Tenant)[s.Index]; {
+		case p.TakesNoFact(in) && parking.OnlyFactsOwe(queue, i):
 		case p.TakesResumed(in):
 			anyIsReady = true
-		case !p.OutOfReach(in) && !p.RestsFromFacts(in):
+		case !p.OutOfReach(in):
 			return false
 		}
 	}
 	return anyIsReady
 }
 
+// AwaitedBy returns an instance that keeps the queue's tasks waiting, or nil. If that is in reach, unsent may name the field that its mapping lacks.
+func (p *Pool) AwaitedBy(queue *wire.ParkedQueue) (_ *Instance, unsent string) {
+	for _, in := range p.RouteOf(queue.Tenant) {
+		switch i := slices.Index(queue.Systems, in.System); {
+		case i < 0:
+		case p.OutOfReach(in):
+			return in, ""
+		case p.TakesNoFact(in) && parking.OnlyFactsOwe(queue, i):
+			return in, in.Abilities.GetUnsentMark()
+		}
+	}
+	return nil, ""
+}
+
 // TakesResumed reports whether the instance has room for the call of one more task that was parked.
 func (p *Pool) TakesResumed(in *Instance) bool {
-	if in.Breaker.OnProbation() && in.Resumed > 0 || p.RestsFromFacts(in) {
+	if in.Breaker.OnProbation() && in.Resumed > 0 {
 		return false
 	}
 	return p.HasRoom(in) && in.Resumed < in.Breaker.DrainWindow()
@@ -95,17 +111,17 @@ func (p *Pool) MayDeferFor(s *System, isOfFact bool) bool {
 	return isOfFact && p.now.Settings().GetMaxDeferred() > 0 || p.MayDefer(s)
 }
 
-// RestsFromFacts reports whether a system on probation takes no fact's call now, though it may take another. Facts always have
-// one to probe it with, so theirs are spaced as deferred calls are. The tasks that can fail must not wait out those gaps.
-func (p *Pool) RestsFromFacts(in *Instance) bool {
+// TakesNoFact reports whether a fact's call must wait, though the instance may take another task's.
+func (p *Pool) TakesNoFact(in *Instance) bool {
+	if in.Abilities.GetUnsentMark() != "" {
+		return true // Its shim can't say that the call is a fact's, so the system would take a credit for a charge.
+	}
+	// Facts always have a call to probe with, so theirs are spaced as deferred calls are. Tasks that can fail must not wait out those gaps.
 	return in.Breaker.OnProbation() && !p.MayDefer(in.Of) && !p.deferredProbeIsDue(in)
 }
 
 // Defers reports whether the tasks that wait for the system should be parked now.
 func (p *Pool) Defers(in *Instance) bool {
-	if p.RestsFromFacts(in) {
-		return true
-	}
 	return !p.HasRoom(in) && (p.takesCalls(in) || p.now.IsFenced() || p.now.Ticks() >= in.Breaker.TriedTick()+ReconnectTicks)
 }
 

@@ -51,7 +51,7 @@ func (qs *Queues) Push(queue *wire.ParkedQueue, task *wire.Task, plan *planning.
 	reviewOwed(queue)
 	for name, call := range ondisk.CallsOf(task) {
 		if call.Stage == wire.Call_NEEDED {
-			noteOwed(queue, callid.System(name))
+			noteOwed(queue, callid.System(name), callid.IsFact(task.Id))
 		}
 	}
 	encoded, key := wire.Marshal(task), ondisk.ParkedKey(queue.Tenant, queue.Tail)

@@ -41,11 +41,12 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	if err := events.Fill(v.Entries, page.Move.Tenant, page.Events); err != nil {
 		v.Table.Fail(err)
 	}
+	page.ParkedThrough = max(page.ParkedAfter, page.ParkedLive) // Even an empty queue begins after all that the cell has ever parked.
 	if isOfARest := len(page.Residents) > 0; isOfARest {
 		v.fillRest(page)
 		return page
 	}
-	page.Through, page.ParkedThrough = page.After, max(page.ParkedAfter, page.ParkedLive)
+	page.Through = page.After
 	if !page.Events.More {
 		v.addRecords(page)
 		v.addParked(page)
