@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,9 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
+
+// A follower outlives authorities, keys, addresses and tokens, so it reads them again before a read once they are this old.
+const maxClientAge = 5 * time.Second
 
 // Following says whose events a command follows, and what becomes of each.
 type Following struct {
@@ -28,7 +32,18 @@ func (p *Program) Follow(cmd *cobra.Command, open func(sections any) (Following,
 		if err != nil {
 			return err
 		}
+		connectedAt := time.Now()
+		defer func() { replicas.Close() }()
 		read := func(ctx context.Context, q onceclient.EventQuery) (onceclient.EventPage[json.RawMessage], error) {
+			if time.Since(connectedAt) > maxClientAge {
+				if _, renewed, err := p.connectFrom(cmd, deployment.Dir, patience); err != nil {
+					slog.Warn("could not read the folder again, and goes on by what it had", "error", err)
+				} else {
+					replicas.Close()
+					replicas = renewed
+				}
+				connectedAt = time.Now()
+			}
 			ctx, cancel := context.WithTimeout(ctx, max(patience, 2*minStraggling))
 			defer cancel()
 			return onceclient.EventsAs[json.RawMessage](ctx, replicas, following.Tenant, q)

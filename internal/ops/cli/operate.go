@@ -67,24 +67,30 @@ func (p *Program) RequireIfReal(cmd *cobra.Command, systems []string, flags ...s
 
 // operateAtLength is operate for work of any length, whose patience is for each request.
 func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *onceclient.Client, time.Duration) error) {
-	readToken := offerTokenFile(cmd)
+	offerTokenFile(cmd)
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		deployment, err := config.Load(p.App, args[0])
-		if err != nil {
-			return err
-		}
-		token, err := readToken(deployment)
-		if err != nil {
-			return err
-		}
-		replicas, err := operator.ConnectWith(deployment, onceclient.Options{Token: token, Connections: 1, Stragglers: max(minStraggling, *patience/6)})
+		deployment, replicas, err := p.connectFrom(cmd, args[0], *patience)
 		if err != nil {
 			return err
 		}
 		defer replicas.Close()
 		return operator.NameUnreached(deployment, run(cmd.Context(), deployment, replicas, *patience))
 	}
+}
+
+// connectFrom goes by the folder and the token's file as they are now.
+func (p *Program) connectFrom(cmd *cobra.Command, dir string, patience time.Duration) (*config.Deployment, *onceclient.Client, error) {
+	deployment, err := config.Load(p.App, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	token, err := tokenReaderOf(cmd)(deployment)
+	if err != nil {
+		return nil, nil, err
+	}
+	replicas, err := operator.ConnectWith(deployment, onceclient.Options{Token: token, Connections: 1, Stragglers: max(minStraggling, patience/6)})
+	return deployment, replicas, err
 }
 
 // offerTokenFile gives cmd a --token-file flag, and returns what reads the token.
