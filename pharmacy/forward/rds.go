@@ -65,5 +65,5 @@ func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Voc
 		add("NTE", map[int]er7.Field{1: "1", 3: er7.Text(note)})
 	}
 	add("RXR", map[int]er7.Field{1: "UNK^unknown^NULLFL"}) // The message needs a route, and an order has none.
-	return message
+	return er7.Declared(message)
 }

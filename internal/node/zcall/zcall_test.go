@@ -113,3 +113,17 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestACallNamesItsCharacterSetOnlyIfItNeedsOne(t *testing.T) {
+	for by, want := range map[string]string{"Zoe": "", "Zoë": "UNICODE UTF-8"} {
+		sent := Question{Call: "c", Request: []byte(`{"by":"` + by + `"}`)}
+		text, err := sent.Encode("unidose", "cabinet", "1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		message, _ := er7.Parse(text)
+		if got, err := DecodeQuestion(message); message.Header().Field(18) != want || string(got.Request) != string(sent.Request) {
+			t.Errorf("%q was read as %s (%v)", text, got.Request, err)
+		}
+	}
+}

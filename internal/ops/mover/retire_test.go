@@ -131,6 +131,29 @@ func TestCellsRetireAmidKillsAndOtherMovesAndNothingIsLeftBehind(t *testing.T) {
 	}
 }
 
+func TestACellThatOnceDeferredABillRetires(t *testing.T) {
+	d := deployment{&cells{byName: map[string]*et.Cell{}}, t}
+	for _, name := range []string{"a", "b"} {
+		d.byName[name] = et.NewIn(t, name, &wire.Placement{Cells: []string{"a"}}, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 10 })
+	}
+	a := d.byName["a"]
+	a.Close("billing")
+	a.TimeOut()
+	a.TimeOut()
+	a.Place(a.Order("o1", "ann", "saline"), et.Priced)
+	a.Reply("cabinet", "o1", et.Released)
+	if a.Parked() != 1 {
+		t.Fatal("the bill is not deferred")
+	}
+	a.Open("billing", et.Neither)
+	a.TimeOut()
+	a.Reply("billing", "o1", et.Done)
+	a.Want("o1", "dispensed")
+	if err := d.retire("a", "b", "b"); err != nil || !slices.Equal(d.servers("new"), []string{"b"}) {
+		t.Errorf("it ended with %v, and cells %v serve a new hospital", err, d.servers("new"))
+	}
+}
+
 func TestARetiredCellTakesNoHospitalAndARestDoesNotMoveWithoutItsRecords(t *testing.T) {
 	d := deploy(t)
 	d.dispense("a", "o1")

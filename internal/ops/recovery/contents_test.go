@@ -55,6 +55,23 @@ func TestALineThatSaysOtherThanItsRecordIsAnIncident(t *testing.T) {
 	}
 }
 
+func TestADoseCountsOnceHoweverItsCabinetSpellsItsNurse(t *testing.T) {
+	w := newWard(t)
+	order := w.Order("o1", "ann", "saline")
+	order.By = "Zoë"
+	w.Offer(order)
+	w.answer("formulary", et.Free)
+	w.finish()
+	whole := w.logs["cabinet"][0]
+	for _, by := range []string{"ZOË", "Zo\ufffd\ufffd", "4711"} {
+		if w.logs["cabinet"][0] = strings.Replace(whole, "Zoë", by, 1); w.logs["cabinet"][0] == whole {
+			t.Fatalf("the log has no nurse: %s", whole)
+		}
+		w.reconcile("cabinet")
+		w.wantCounted("ann", 1, 0)
+	}
+}
+
 func TestAReleaseThatNoCellAskedForFailsAReconciliation(t *testing.T) {
 	const dose = `"request":{"patient":"bob","cabinet":"c1","drug":"morphine","quantity":1}`
 	for _, c := range []struct {

@@ -1,4 +1,4 @@
-# N3100. A restore made an entry twice, behind a release that no log had
+# N3120. A restore made an entry twice, behind a release that no log had
 
 **Found** by the simulator, in a sweep with spares.
 
