@@ -28,9 +28,11 @@ func (c *Client) Link(ctx context.Context, hospital, patient, sameAs string, asO
 	return l, translate(err)
 }
 
-// Unlink takes back the link between just these two ids. Only a pharmacist may. If there is none, it returns a *Problem.
+// Unlink takes back the link between just these two ids. Only a pharmacist may. It is dated once, by this machine's
+// clock, so no resend of it undoes a later link. The ids stay Linked if their link is dated later, or by way of others.
 func (c *Client) Unlink(ctx context.Context, hospital, patient, sameAs, why string) (l Linkage, err error) {
-	err = c.Do(ctx, http.MethodDelete, linkPath(hospital, patient, sameAs), map[string]string{"why": why}, &l)
+	dated := url.Values{"as_of": {time.Now().UTC().Format(time.RFC3339Nano)}}
+	err = c.Do(ctx, http.MethodDelete, linkPath(hospital, patient, sameAs)+"?"+dated.Encode(), map[string]string{"why": why}, &l)
 	return l, err
 }
 

@@ -220,6 +220,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		body = []byte(`{"why":"a test"}`)
 	case "PUT " + linkRoute:
 		body = []byte(`{"as_of":"` + now() + `","why":"a test"}`)
+	case "DELETE " + linkRoute:
+		path += "?as_of=" + time.Now().UTC().Format(time.RFC3339Nano)
 	case "PUT " + dischargeRoute:
 		body = []byte(`{"at":"2020-01-01T00:00:00Z"}`)
 	case "PUT " + movementRoute:

@@ -77,8 +77,17 @@ func TestAWardLinksAndDischargesItsPatients(t *testing.T) {
 	wantAnswer(t, d.ask("DELETE "+linkRoute, ann, `{"why":"twins"}`, 200), 200, `"linked":false`)
 	wantAnswer(t, d.ask("PUT "+linkRoute, ann, link, 200), 200, `"linked":false`, "twins")
 	d.ask("GET "+linkRoute, ann, "", 404)
-	d.ask("DELETE "+linkRoute, newOrder("", "bob", "", 0), "", 404)
 	ahead := time.Now().Add(time.Hour).Format(time.RFC3339)
+	bob, decided := newOrder("", "bob", "", 0), time.Now().In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
+	unlinkBob := func(query string, status int) answer {
+		return d.check("DELETE "+linkRoute, status, c.caller.send("a1", http.MethodDelete, "/v1/hospitals/h900/patients/bob/same-as/bob-too"+query, nil))
+	}
+	wantAnswer(t, unlinkBob("", 400), 400, "as_of")
+	unlinkBob("?as_of="+ahead, 422)
+	wantAnswer(t, unlinkBob("?as_of="+decided, 200), 200, `"linked":false`)
+	wantAnswer(t, d.ask("PUT "+linkRoute, bob, link, 200), 200, `"linked":false`)
+	wantAnswer(t, d.ask("PUT "+linkRoute, bob, `{"as_of":"`+decided+`","why":"a tie"}`, 200), 200, `"linked":true`)
+	wantAnswer(t, unlinkBob("?as_of="+decided, 200), 200, `"linked":true`)
 	d.ask("PUT "+linkRoute, ann, `{"as_of":"`+ahead+`","why":"x"}`, 422)
 	d.ask("PUT "+dischargeRoute, ann, `{"at":"`+ahead+`"}`, 422)
 	d.ask("PUT "+dischargeRoute, ann, `{"at":"today"}`, 400)

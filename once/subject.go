@@ -36,7 +36,7 @@ func subjectOf(standing *wire.Subject) Subject {
 	return subject
 }
 
-// Subject returns the task's. If that changes while the task can still fail, its rules read their state afresh.
+// Subject returns the task's, as it was at the task's place in the serial order.
 func (t *Task) Subject() Subject { return subjectOf(t.task.Subject()) }
 
 // A SubjectChange has either Other or CutOff.
@@ -44,7 +44,7 @@ type SubjectChange struct {
 	// Query names the subject by its Key. Its Wait is for the tasks that go by the former state.
 	Query
 	// Other is an id to link it with. Links have no direction, are transitive, and are kept for good.
-	// Undo takes back the link between just these two. Only one that is dated later then makes it again.
+	// Undo takes back the link between just these two, and must be Dated. The latest of a pair's changes holds, and in a tie the link.
 	Other string
 	Undo  bool
 	// CutOff names an event that cancels each task of the subject which is dated before it, whenever that comes.
@@ -70,6 +70,8 @@ type Said struct {
 	Dated   time.Time
 	By, Why string
 	Undone  bool
+	// A link came after the task with that count of Moves and that Position, and before the next.
+	Moves, Position uint64
 }
 
 // ChangeSubject is [Docket.Revise] for a subject. A link that would join over 32 ids gets a [*ConflictError].
@@ -77,6 +79,9 @@ func (s *Server[R]) ChangeSubject(ctx context.Context, grant Grant, c SubjectCha
 	word := s.host.Service.App.Words.Subject
 	if err := cmp.Or(s.MayRevise(grant, c.Tenant, c.Roles...), CheckName(word, c.Key), CheckName("name", cmp.Or(c.Other, c.CutOff))); err != nil {
 		return nil, err
+	}
+	if c.Undo && c.Dated.IsZero() {
+		return nil, &FieldError{Field: "date", Problem: "is required, or a resend could undo a later link"}
 	}
 	change := wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff})
 	return typedSubject(s.host.Service.Revise(ctx, grant, subjectQuery(c.Query), change, c.Dated, c.Why))
@@ -102,7 +107,7 @@ func typedSubject(reading *wire.DocketReading, err error) (*SubjectReading, erro
 	}
 	shown := &SubjectReading{Subject: subjectOf(kept), Links: map[string]Said{}, CutOffs: map[string]Said{}, Unsettled: reading.Busy}
 	for _, link := range kept.Links {
-		shown.Links[link.Other] = Said{time.Unix(0, link.AsOfNs).UTC(), link.By, link.Why, link.Undone}
+		shown.Links[link.Other] = Said{time.Unix(0, link.AsOfNs).UTC(), link.By, link.Why, link.Undone, link.Moves, link.Position}
 	}
 	for _, cut := range kept.CutOffs {
 		shown.CutOffs[cut.Name] = Said{Dated: time.Unix(0, cut.AtNs).UTC(), By: cut.By, Why: cut.Why}

@@ -37,6 +37,9 @@ type Linkage struct {
 	IDs    []string `json:"ids"`
 	// Unsettled says that a dose which was checked without the change may yet leave. A door must not then acknowledge it.
 	Unsettled bool `json:"unsettled,omitempty"`
+	// The link or its undoing came after the order with that count of Moves and that Position.
+	Moves    uint64 `json:"moves,omitempty"`
+	Position uint64 `json:"position,omitempty"`
 }
 
 // A Discharge ends a patient's visit. At is in RFC 3339.
@@ -82,18 +85,26 @@ func (l Link) query(what string) (once.Query, error) {
 
 // Change returns the link as a cell takes it, or a *once.FieldError.
 func (l Link) Change() (once.SubjectChange, error) {
-	query, err := l.query("link")
-	asOf, asOfErr := momentOf("as_of", l.AsOf)
-	if err = cmp.Or(err, asOfErr); err == nil && strings.TrimSpace(l.Why) == "" {
+	c, err := l.dated("link", feedOrPharmacist)
+	if err == nil && strings.TrimSpace(l.Why) == "" {
 		err = &once.FieldError{Field: "why", Problem: "is required"}
 	}
-	return once.SubjectChange{Query: query, Other: l.SameAs, Roles: feedOrPharmacist, Dated: time.Unix(0, asOf.GetNs()), Why: l.Why}, err
+	return c, err
 }
 
-// Undoing is Change for Unlink, which needs no AsOf or Why.
+// Undoing is Change for Unlink, which needs no Why.
 func (l Link) Undoing() (once.SubjectChange, error) {
-	query, err := l.query("unlink")
-	return once.SubjectChange{Query: query, Other: l.SameAs, Undo: true, Roles: onlyPharmacist, Why: l.Why}, err
+	c, err := l.dated("unlink", onlyPharmacist)
+	if c.Undo = true; err == nil && l.Patient == l.SameAs {
+		err = &once.ConflictError{Why: "an id can't be unlinked from itself"}
+	}
+	return c, err
+}
+
+func (l Link) dated(what string, roles []once.Role) (once.SubjectChange, error) {
+	query, err := l.query(what)
+	asOf, asOfErr := momentOf("as_of", l.AsOf)
+	return once.SubjectChange{Query: query, Other: l.SameAs, Roles: roles, Dated: time.Unix(0, asOf.GetNs()), Why: l.Why}, cmp.Or(err, asOfErr)
 }
 
 // Change returns the discharge as a cell takes it, or a *once.FieldError.
@@ -110,16 +121,10 @@ func (s Service) Link(ctx context.Context, grant once.Grant, l Link, wait time.D
 	return l.show(s.changePatient(ctx, grant, l.Change, "as_of", wait))
 }
 
-// Unlink takes back the link between just these two ids. Each keeps its own doses, and both keep their discharges.
+// Unlink takes back each link between just these two ids that is dated before its AsOf, even one that has yet to come.
+// Each id keeps its own doses, and both keep their discharges.
 func (s Service) Unlink(ctx context.Context, grant once.Grant, l Link, wait time.Duration) (*Linkage, error) {
-	shown, err := l.show(s.changePatient(ctx, grant, l.Undoing, "", wait))
-	switch {
-	case err != nil || shown.AsOf != "":
-		return shown, err
-	case shown.Linked:
-		return nil, &once.ConflictError{Why: "no link names both of those ids: undo those that join them by way of others"}
-	}
-	return nil, ErrNotLinked
+	return l.show(s.changePatient(ctx, grant, l.Undoing, "as_of", wait))
 }
 
 // Linkage reads how two ids stand, or returns ErrNotLinked.
@@ -142,7 +147,9 @@ func (l Link) show(r *once.SubjectReading, err error) (*Linkage, error) {
 	ids := idsOf(l.Patient, r)
 	said := r.Links[l.SameAs]
 	l.AsOf, l.Why = textOf(said.Dated), said.Why
-	return &Linkage{Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled}, nil
+	return &Linkage{
+		Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled, Moves: said.Moves, Position: said.Position,
+	}, nil
 }
 
 // Discharge stops each of the patient's prescriptions that starts before it, and cancels each waiting order that is

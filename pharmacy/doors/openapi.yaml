@@ -363,26 +363,26 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     delete:
-      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      parameters:
+        - {name: as_of, in: query, required: true, description: When it was decided. Keep it for a resend., schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/Prefer"
       operationId: unlinkPatients
       summary: Undo the link between just these two ids
       description: |
-        Role: pharmacist. Each id keeps its own doses, and both keep their discharges.
+        Role: pharmacist. The latest of a pair's links and unlinks holds, and in a tie the link, so this is safe to send
+        again, and in any order. Each id keeps its own doses, and both keep their discharges.
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
-          description: It is undone. Other links may still join the two.
+          description: It is stored. If linked is still true, a later link or links by way of others join the two.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
         "202":
           description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
-        "404":
-          description: They are not linked.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
-          description: They are linked only by way of others.
+          description: as_of is over 5 minutes ahead, the two ids are the same, or one has had 64 links. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
@@ -1365,6 +1365,8 @@ components:
         linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+        moves: {type: integer}
+        position: {type: integer, description: "The link or its undoing came after the order with these moves and this position."}
     Discharge:
       type: object
       required: [at]

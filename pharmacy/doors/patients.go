@@ -2,6 +2,7 @@ package doors
 
 import (
 	"net/http"
+	"strings"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -39,10 +40,11 @@ func routePatients(service pharmacy.Service) {
 				return nil, err
 			}
 		}
-		l.Why = body.Why
+		// A query reads the plus of a zone's offset as a space, unless its sender has escaped it.
+		l.AsOf, l.Why = strings.ReplaceAll(r.URL.Query().Get("as_of"), " ", "+"), body.Why
 		shown, err := service.Unlink(r.Context(), grant, l, once.PreferredWait(r))
 		return answerWith(shown, err == nil && shown.Unsettled), err
-	})
+	}, "as_of")
 	service.Route("GET"+discharge, func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Discharged(r.Context(), grant, dischargeIn(r))
 	})

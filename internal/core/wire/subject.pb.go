@@ -99,11 +99,16 @@ func (x *Subject) GetCutOffs() []*CutOff {
 type SubjectLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Other string                 `protobuf:"bytes,1,opt,name=other,proto3" json:"other,omitempty"`
-	// Only a link that is dated later changes it.
-	AsOfNs        int64  `protobuf:"varint,2,opt,name=as_of_ns,json=asOfNs,proto3" json:"as_of_ns,omitempty"`
-	Undone        bool   `protobuf:"varint,3,opt,name=undone,proto3" json:"undone,omitempty"`
-	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	// The latest of a pair's links and undoings holds, and in a tie the link.
+	AsOfNs int64  `protobuf:"varint,2,opt,name=as_of_ns,json=asOfNs,proto3" json:"as_of_ns,omitempty"`
+	Undone bool   `protobuf:"varint,3,opt,name=undone,proto3" json:"undone,omitempty"`
+	By     string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Why    string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	// Its sender gave its date. Before format 14 an undoing had none, and might take its link's. Such a one wins a tie.
+	Dated bool `protobuf:"varint,6,opt,name=dated,proto3" json:"dated,omitempty"`
+	// It came after the task with that count of moves and that position. One from before format 14 has neither.
+	Moves         uint64 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`
+	Position      uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +176,27 @@ func (x *SubjectLink) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *SubjectLink) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
+}
+
+func (x *SubjectLink) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *SubjectLink) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 // A CutOff cancels a subject's tasks that are dated before it.
@@ -312,13 +338,16 @@ const file_subject_proto_rawDesc = "" +
 	"\x06linked\x18\x01 \x03(\tR\x06linked\x12'\n" +
 	"\x06latest\x18\x02 \x01(\v2\x0f.unidose.CutOffR\x06latest\x12*\n" +
 	"\x05links\x18\x03 \x03(\v2\x14.unidose.SubjectLinkR\x05links\x12*\n" +
-	"\bcut_offs\x18\x04 \x03(\v2\x0f.unidose.CutOffR\acutOffs\"w\n" +
+	"\bcut_offs\x18\x04 \x03(\v2\x0f.unidose.CutOffR\acutOffs\"\xbf\x01\n" +
 	"\vSubjectLink\x12\x14\n" +
 	"\x05other\x18\x01 \x01(\tR\x05other\x12\x18\n" +
 	"\bas_of_ns\x18\x02 \x01(\x03R\x06asOfNs\x12\x16\n" +
 	"\x06undone\x18\x03 \x01(\bR\x06undone\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"S\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\x12\x14\n" +
+	"\x05dated\x18\x06 \x01(\bR\x05dated\x12\x14\n" +
+	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1a\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\"S\n" +
 	"\x06CutOff\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05at_ns\x18\x02 \x01(\x03R\x04atNs\x12\x0e\n" +

@@ -13,7 +13,7 @@ func (h *hospital) checkDoses(read *answer) {
 	wrong := func(what string, o *order) {
 		h.found.add(Serial, "wrong_doses", fmt.Sprintf("a read of %s/%s at position %d %s", h.name, patient, read.record.Position, what), o)
 	}
-	ids, precedesRead := h.kinDuring(patient, period{read.StartUS, read.EndUS}), h.placeRead(read)
+	ids, precedesRead := h.kinOfRead(read), h.placeRead(read)
 	isRead := func(o *order) certainty { return min(precedesRead(o), ids[o.fields.Patient]) }
 	listed := make(map[*order]bool, len(read.record.Doses))
 	for _, dose := range read.record.Doses {

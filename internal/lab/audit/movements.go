@@ -154,7 +154,7 @@ func (h *hospital) checkEffect(m *order) {
 	}
 	fits := no
 	if named != nil {
-		kin := h.kinOfOrder(m, false)
+		kin := h.kinOfOrder(m)
 		fits = min(precedes(h.byID[m.fields.Of], m), precedes(named, m), named.isDose(), kin[named.fields.Patient], certainly(sameDrug(named.fields.Drug, m.fields.Drug)))
 		if fits == yes && h.mayHaveExpired(named, m.seenUS) || named.isMovement() && named.effect() == "" {
 			fits = maybe

@@ -3,20 +3,9 @@ package audit
 import (
 	"fmt"
 	"net/http"
-	"slices"
 )
 
-// A link or a discharge has no record, so real time places it, as it does a change of a prescription.
-
-// A link is all the messages about one pair of ids.
-type link struct {
-	ends [2]string
-	// sentUS is when one was first sent, madeUS when one was first answered, and settledUS when that was with 200.
-	sentUS, madeUS, settledUS int64
-	// undoSentUS is the first sending of an unlink.
-	undoSentUS int64
-	answers    []*answer
-}
+// A discharge has no record, so real time places it, as it does a change of a prescription.
 
 type discharge struct {
 	patient                   string
@@ -47,78 +36,7 @@ func (h *hospital) filePatient(a *answer) {
 		h.discharges = append(h.discharges, discharge{a.Request.Patient, parseTime(a.Request.OrderedAt).UnixMicro(), sentUS, madeUS, settledUS})
 		return
 	}
-	ends := [2]string{min(a.Request.Patient, a.Request.SameAs), max(a.Request.Patient, a.Request.SameAs)}
-	i := slices.IndexFunc(h.links[ends[0]], func(l *link) bool { return l.ends == ends })
-	l := &link{ends: ends, sentUS: never, madeUS: never, settledUS: never, undoSentUS: never}
-	if i >= 0 {
-		l = h.links[ends[0]][i]
-	} else {
-		h.links[ends[0]], h.links[ends[1]] = append(h.links[ends[0]], l), append(h.links[ends[1]], l)
-	}
-	if l.answers = append(l.answers, a); a.Op == opUnlink {
-		l.undoSentUS = min(l.undoSentUS, sentUS)
-	} else {
-		l.sentUS, l.madeUS, l.settledUS = min(l.sentUS, sentUS), min(l.madeUS, madeUS), min(l.settledUS, settledUS)
-	}
-}
-
-// holds says whether the link does all through a period.
-func (l *link) holds(during period) certainty {
-	switch {
-	case l.sentUS > during.toUS, l.isUndoneFor(during):
-		return no
-	case l.madeUS < during.fromUS && l.undoSentUS > during.toUS:
-		return yes
-	}
-	return maybe
-}
-
-// isUndoneFor reports whether an unlink had been answered that came after each of the link's messages so far. A resend is no new message.
-func (l *link) isUndoneFor(during period) bool {
-	return slices.ContainsFunc(l.answers, func(undo *answer) bool {
-		if undo.Op != opUnlink || !undo.wasTaken() || undo.EndUS >= during.fromUS {
-			return false
-		}
-		return !slices.ContainsFunc(l.answers, func(made *answer) bool {
-			cameFirst := func(a *answer) bool {
-				return a.Op == opLink && a.Request.OrderedAt == made.Request.OrderedAt && a.wasTaken() && a.EndUS < undo.StartUS
-			}
-			return made.Op == opLink && made.StartUS <= during.toUS && !slices.ContainsFunc(l.answers, cameFirst)
-		})
-	})
-}
-
-// kin has the ids that may be one patient's.
-type kin map[string]certainty
-
-// kinOf follows the links that hold, as the function says.
-func (h *hospital) kinOf(patient string, holds func(*link) certainty) kin {
-	found := kin{patient: yes}
-	for next := []string{patient}; len(next) > 0; next = next[1:] {
-		for _, l := range h.links[next[0]] {
-			for _, end := range l.ends {
-				if sure := min(found[next[0]], holds(l)); sure > found[end] {
-					found[end], next = sure, append(next, end)
-				}
-			}
-		}
-	}
-	return found
-}
-
-func (h *hospital) kinDuring(patient string, during period) kin {
-	return h.kinOf(patient, func(l *link) certainty { return l.holds(during) })
-}
-
-// kinOfOrder is for an order's checks. For those of a dose that left after a link's 200, the link holds.
-func (h *hospital) kinOfOrder(o *order, atRelease bool) kin {
-	during, unreleasedUS := period{o.sentUS, o.endedUS}, o.unreleasedUS()
-	return h.kinOf(o.fields.Patient, func(l *link) certainty {
-		if atRelease && o.released() && l.settledUS < unreleasedUS && l.undoSentUS > o.endedUS {
-			return yes
-		}
-		return l.holds(during)
-	})
+	h.fileLink(a)
 }
 
 // unreleasedUS is the last time at which the cell is known to have had no word of the order's release.
@@ -138,7 +56,7 @@ func (h *hospital) dischargedAfter(patient string, momentUS int64, during period
 	if len(h.discharges) == 0 {
 		return no
 	}
-	now, ever := h.kinDuring(patient, during), h.kinOf(patient, func(l *link) certainty { return min(maybe, certainly(l.sentUS <= during.toUS)) })
+	now, ever := h.kinDuring(patient, during), h.kinUntil(patient, during.toUS)
 	for _, d := range h.discharges {
 		switch {
 		case d.atUS <= momentUS || d.sentUS > during.toUS || ever[d.patient] == no:

@@ -21,8 +21,6 @@ type past struct {
 	orders      []*order // whose doses count, or may
 	// These say which checks the order passes over.
 	waivesInteraction, waivesLimit certainty
-	// mayReadAgain says that its links may have changed while it waited.
-	mayReadAgain bool
 	gate
 }
 
@@ -71,16 +69,13 @@ func (h *hospital) replay(o *order) {
 	if drug == nil || o.sentUS == never {
 		return // checkCalls has reported anything that it did
 	}
-	pasts := h.pastsOf(o, drug, false)
-	atRelease := pasts
-	if len(h.links[o.fields.Patient]) > 0 {
-		atRelease = h.pastsOf(o, drug, true)
-	}
+	h.checkLinks(o)
+	pasts := h.pastsOf(o, drug)
 	wrong := func(rule, did string) {
 		p := pasts[0]
 		h.found.add(Serial, rule, did+", but in serial order "+p.describe(drug), append([]*order{o}, p.orders...)...)
 	}
-	if a := o.actions[cabinet]; a != nil && !slices.ContainsFunc(atRelease, func(p past) bool { return p.passes(drug, a.request.DailyTotal) }) {
+	if a := o.actions[cabinet]; a != nil && !slices.ContainsFunc(pasts, func(p past) bool { return p.passes(drug, a.request.DailyTotal) }) {
 		wrong("unsafe_call", fmt.Sprintf("called the cabinet with daily_total %d", a.request.DailyTotal))
 	}
 	for _, a := range o.answers {
@@ -91,12 +86,10 @@ func (h *hospital) replay(o *order) {
 	}
 }
 
-func (h *hospital) pastsOf(o *order, drug *reply, atRelease bool) (pasts []past) {
-	ids := h.kinOfOrder(o, atRelease)
+func (h *hospital) pastsOf(o *order, drug *reply) (pasts []past) {
+	ids := h.kinOfOrder(o)
 	for _, g := range h.gatesOf(o, ids) {
-		p := h.pastOf(o, drug, g, ids)
-		p.mayReadAgain = !atRelease && slices.Contains(slices.Collect(maps.Values(ids)), maybe)
-		pasts = append(pasts, p)
+		pasts = append(pasts, h.pastOf(o, drug, g, ids))
 	}
 	return pasts
 }
@@ -126,7 +119,7 @@ func (p past) bearsOut(drug *reply, r *record) bool {
 
 // allows reports whether the serial machine can produce this record.
 func (p past) allows(o *order, drug *reply, r *record) bool {
-	if a := o.actions[cabinet]; a != nil && r.DailyTotal != 0 && r.DailyTotal != a.request.DailyTotal && (!p.mayReadAgain || r.reply(cabinet) != nil) {
+	if a := o.actions[cabinet]; a != nil && r.DailyTotal != 0 && r.DailyTotal != a.request.DailyTotal {
 		return false
 	}
 	switch {

@@ -100,10 +100,17 @@ func drawWardChange(at workload.Occasion) (workload.Request, *wire.Revise) {
 }
 
 func showWardDocket(of workload.Request, reading *wire.DocketReading) (any, bool, error) {
-	if _, isOfPatient := of.Own.(patientChange); isOfPatient {
-		return map[string]bool{"unsettled": reading.Busy}, reading.Busy, nil
+	c, isOfPatient := of.Own.(patientChange)
+	if !isOfPatient {
+		return showPrescription(of, reading)
 	}
-	return showPrescription(of, reading)
+	patient, shown := &wire.Subject{}, pharmacy.Linkage{Unsettled: reading.Busy}
+	err := patient.UnmarshalVT(reading.Terms)
+	if link := subjects.LinkTo(patient, c.of.SameAs); link != nil {
+		shown.AsOf, shown.Moves, shown.Position = time.Unix(0, link.AsOfNs).UTC().Format(time.RFC3339Nano), link.Moves, link.Position
+		shown.Linked = slices.Contains(patient.Linked, link.Other)
+	}
+	return shown, reading.Busy, err
 }
 
 // checkWardAfterReplay holds that a patient's other ids are those that its links lead to. A prescription's count is

@@ -29,6 +29,8 @@ type serialRun struct {
 	models  map[string]outside.Model
 	// claimed has when each of the current tenant's values was claimed, by tasks in order.
 	claimed map[engine.Claim][]time.Time
+	// linkChanges are the current tenant's.
+	linkChanges []linkChange
 }
 
 func (c *checker) checkAgainstSerialRun() {
@@ -38,7 +40,7 @@ func (c *checker) checkAgainstSerialRun() {
 	}
 	known := c.knownThrough()
 	for _, tasks := range c.acknowledgedByTenant() {
-		s.claimed = map[engine.Claim][]time.Time{}
+		s.claimed, s.linkChanges = map[engine.Claim][]time.Time{}, c.linkChangesOf(tasks[0].name.tenant)
 		judged := 0
 		for judged < len(tasks) && s.judge(tasks[judged], known) {
 			judged++
@@ -86,6 +88,10 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	program, err := s.machine.app.Rules.Start(request)
 	if err != nil {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
+		return false
+	}
+	if err := s.checkLinks(t, program.Plan().Subject); err != nil {
+		s.violated(t, "%v", err)
 		return false
 	}
 	if !s.claim(program.Plan(), t.final.AdmittedAt, t.final.Subject.GetLinked()) {

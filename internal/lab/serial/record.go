@@ -39,7 +39,7 @@ type Record struct {
 	Notes members `json:"-"`
 	// Request is the one that was admitted. If it is nil, the attempts must show it.
 	Request []byte `json:"-"`
-	// Subject is the standing that it went by. Whether that was the right one is left to the application's own audit.
+	// Subject is the standing that it went by. The check holds it against the changes that clients sent.
 	Subject *wire.Subject `json:"-"`
 }
 

@@ -32,7 +32,7 @@ export function patientPage({ signal, cell, query }) {
     redraw(ids, patient.status === 200 ? details(patient.body, cell) : lack('a patient', patient));
     redraw(doses, patient.status === 200 && [h('h2', null, 'Doses of the last 24 hours'), recent(hospital, chart)]);
   });
-  const link = (/** @type {Record<string, string>} */ typed) => confirm(hospital, id, typed.other.trim(), 'PUT', cell);
+  const link = (/** @type {Record<string, string>} */ typed) => confirm(hospital, id, typed.other.trim(), cell);
   return h('div', null, h('div', { class: 'title' }, heading(`Patient ${id}`)), ids,
     latest(cell).user.may_cancel && h('form', { class: 'card search', onsubmit: onSubmit(link) }, field('Another id of this patient', idInput('other')), h('button', null, 'Link…')),
     doses);
@@ -50,12 +50,12 @@ const mayYetLeave = 'A dose that was checked before this may yet leave.';
 /** @type {(p: Patient, cell: Cell) => unknown[]} */
 function details({ hospital, patient, ids, links, discharges, unsettled }, cell) {
   const others = ids.filter((id) => id !== patient);
-  const unlink = (/** @type {string} */ other) => h('button', { id: `unlink-${other}`, onclick: () => confirm(hospital, patient, other, 'DELETE', cell) }, 'Unlink…');
+  const unlink = (/** @type {Link} */ link) => h('button', { id: `unlink-${link.same_as}`, onclick: () => confirm(hospital, patient, link.same_as, cell, link) }, 'Unlink…');
   return [
     unsettled && h('p', { class: 'note warn' }, mayYetLeave),
     h('p', { class: 'lead' }, others.length === 0 ? 'This patient has no other id.' : ['The same patient as ', others.flatMap((id, i) => [i > 0 && ', ', patientLink(hospital, id, 'id')]), '.']),
     links.length > 0 && table(links.map((link) => ({
-      'Linked with': link.same_as, 'As of': moment(link.as_of), By: link.by, Undo: latest(cell).user.may_resolve && unlink(link.same_as), Why: link.why,
+      'Linked with': link.same_as, 'As of': moment(link.as_of), By: link.by, Undo: latest(cell).user.may_resolve && unlink(link), Why: link.why,
     }))),
     discharges.length > 0 && [h('h2', null, 'Discharges'), table(discharges.map(({ visit, at, by }) => ({ Visit: visit, At: moment(at), 'Sent by': by })))],
   ];
@@ -73,19 +73,25 @@ const acts = {
   DELETE: { verb: 'Unlink', done: 'unlinked', linked: false, effect: 'Each keeps its own doses, which no longer count toward the other\'s limits.' },
 };
 
-/** @type {(hospital: string, patient: string, other: string, method: 'PUT' | 'DELETE', cell: Cell) => void} */
-function confirm(hospital, patient, other, method, cell) {
+/**
+ * It links two ids, or undoes the link that is shown. That is dated when its dialog opens, so that it can't undo
+ * a link which the person has not seen, and after the shown one, whose sender's clock may be ahead.
+ * @type {(hospital: string, patient: string, other: string, cell: Cell, shown?: Link) => void}
+ */
+function confirm(hospital, patient, other, cell, shown) {
+  const method = shown ? 'DELETE' : 'PUT';
   const { verb, done, linked, effect } = acts[method];
+  const query = shown ? `?as_of=${new Date(Math.max(latest(cell).at_ms, Date.parse(shown.as_of) + 1)).toISOString()}` : '';
   askWhy({
     question: `${verb} ${patient} and ${other}?`,
     about: h('p', { class: 'lead' }, effect),
     label: `Why are they ${done}?`, hint: `This is kept under the name ${latest(cell).user.name}.`, action: `${verb} the ids`,
     async send(/** @type {string} */ why) {
       const said = JSON.stringify({ why, ...(linked && { as_of: new Date(latest(cell).at_ms) }) });
-      const { status, body } = await ask(pathAt(hospital, 'patients', patient, 'same-as', other), { method, body: said, waitS: 2 });
+      const { status, body } = await ask(pathAt(hospital, 'patients', patient, 'same-as', other) + query, { method, body: said, waitS: 2 });
       if (unanswered(status)) return { words: `The cell did not answer, so they may or may not have been ${done}. Trying again is safe.` };
       if (status >= 300) return { words: h('b', null, `${capital(body.detail)}.`), final: status !== 400 };
-      if (body.linked !== linked) return { words: h('b', null, linked ? 'They were unlinked just now, and stay so. Try again.' : 'Other links still join them.'), final: !linked };
+      if (body.linked !== linked) return { words: h('b', null, linked ? 'They were unlinked just now, and stay so. Try again.' : 'A newer link, or links with other ids, still join them.'), final: !linked };
       return { words: [h('b', null, `They are ${done}. `), body.unsettled && mayYetLeave], tone: body.unsettled ? 'warn' : 'good', final: true };
     },
   });

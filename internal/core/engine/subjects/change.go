@@ -105,15 +105,27 @@ func LinkTo(subject *wire.Subject, other string) *wire.SubjectLink {
 	return nil
 }
 
-// link dates an undoing no earlier than the link itself, so no resend of that is later.
-func (d draft) link(r *wire.Revise, change *wire.SubjectChange) (refusal string) {
-	held, asOfNS := LinkTo(d.of(r.Key), change.Other), r.DatedNs
+// replaces is the rule for a pair of ids: the latest of its links and undoings holds, and in a tie the link.
+// So the same changes leave the same link, in whatever order and however often they come.
+func replaces(said, held *wire.SubjectLink) bool {
 	switch {
-	case change.Undo && (held == nil || held.Undone):
-		return ""
-	case change.Undo:
-		asOfNS = max(held.AsOfNs, d.now.MS()*ondisk.NsPerMS)
-	case held != nil && asOfNS <= held.AsOfNs:
+	case held == nil:
+		return true
+	case said.AsOfNs != held.AsOfNs:
+		return said.AsOfNs > held.AsOfNs
+	}
+	return held.Undone && held.Dated && !said.Undone
+}
+
+// link keeps an undoing that has overtaken its link too.
+func (d draft) link(r *wire.Revise, change *wire.SubjectChange) (refusal string) {
+	said := func(other string) *wire.SubjectLink {
+		return &wire.SubjectLink{
+			Other: other, AsOfNs: r.DatedNs, Undone: change.Undo, By: r.By, Why: r.Why,
+			Dated: true, Moves: d.homes.Moves(d.tenant), Position: d.now.LastPosition(),
+		}
+	}
+	if !replaces(said(change.Other), LinkTo(d.of(r.Key), change.Other)) {
 		return ""
 	}
 	for _, ends := range [...][2]string{{r.Key, change.Other}, {change.Other, r.Key}} {
@@ -122,7 +134,7 @@ func (d draft) link(r *wire.Revise, change *wire.SubjectChange) (refusal string)
 		if len(others) == maxLinks {
 			return fmt.Sprintf("one of those ids has had %d links, which is the most", maxLinks)
 		}
-		subject.Links = append(others, &wire.SubjectLink{Other: ends[1], AsOfNs: asOfNS, Undone: change.Undo, By: r.By, Why: r.Why})
+		subject.Links = append(others, said(ends[1]))
 	}
 	return ""
 }
