@@ -50,6 +50,7 @@ type Prescription struct {
 	// Doses counts those that have been released under it.
 	Doses int `json:"doses"`
 	// Unsettled says that it is held or stopped, but that a dose may yet leave: its cabinet call is out or in doubt.
+	// In the answer to a change it may also say that Doses still lacks a movement.
 	Unsettled bool `json:"unsettled,omitempty"`
 }
 

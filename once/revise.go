@@ -23,7 +23,7 @@ type ConflictError = service.ConflictError
 
 // A Revision is a client's change to a docket.
 type Revision[T any] struct {
-	// Query names the docket. Its Wait is for the calls that are out, and the rest is not used.
+	// Query names the docket. Its Wait is for the calls that are out, and unless SoFar for the facts that the tally lacks.
 	Query
 	Change *T
 	// Roles are those that may make it.
@@ -44,6 +44,8 @@ type DocketReading[T, U any] struct {
 	// Unsettled says that the terms are [Standing.Stopped], and that a call of an earlier task is still out or in doubt.
 	// Otherwise no task acts under terms that are.
 	Unsettled bool
+	// Lagging says that a fact has been admitted which the tally may still lack.
+	Lagging bool
 	// Revision counts the changes that have altered the terms. The last came after the task with
 	// that count of Moves and that Position, and before the next.
 	Revision, Moves, Position uint64
@@ -70,7 +72,7 @@ func (d *Docket[T, U]) Revise(ctx context.Context, server AnyServer, grant Grant
 	return d.typed(s.Revise(ctx, grant, d.query(r.Query), change, r.Dated, r.Why))
 }
 
-// Read returns a docket. It waits for no task, so the tally lacks what a call that is out will add.
+// Read returns a docket. Unless SoFar, it waits for the facts that claim it. The tally lacks what a call that is out will add.
 func (d *Docket[T, U]) Read(ctx context.Context, server AnyServer, grant Grant, q Query) (*DocketReading[T, U], error) {
 	if err := CheckName("key", q.Key); err != nil {
 		return nil, err
@@ -79,7 +81,7 @@ func (d *Docket[T, U]) Read(ctx context.Context, server AnyServer, grant Grant, 
 }
 
 func (d *Docket[T, U]) query(q Query) service.DocketQuery {
-	return service.DocketQuery{Tenant: q.Tenant, Claim: d.claimOf(q.Key), What: cmp.Or(q.What, d.state[1:]), Wait: q.Wait, Judge: d.judge}
+	return service.DocketQuery{Tenant: q.Tenant, Claim: d.claimOf(q.Key), What: cmp.Or(q.What, d.state[1:]), Wait: q.Wait, SoFar: q.SoFar, Judge: d.judge}
 }
 
 // judge takes terms that it can't judge for stopped, which makes no promise while a call is out.
@@ -106,6 +108,6 @@ func (d *Docket[T, U]) typed(reading *wire.DocketReading, err error) (*DocketRea
 	revision := reading.Revision
 	return &DocketReading[T, U]{
 		Filed: filed, Tallied: tallied, Found: len(reading.Terms)+len(reading.Tally)+len(reading.AmendedMs) > 0, Unsettled: stops && reading.Busy,
-		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(), Revised: reading.Revised,
+		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(), Revised: reading.Revised, Lagging: reading.Lagging,
 	}, nil
 }

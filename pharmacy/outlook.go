@@ -31,7 +31,7 @@ func (s Service) Outlook(ctx context.Context, grant once.Grant, hospital, orderI
 	o := rejected.Request
 	var c course
 	if o.prescription != "" {
-		reading, err := prescriptions.Read(ctx, s.Server, reader, once.Query{Tenant: hospital, Key: o.prescription, What: "prescription"})
+		reading, err := prescriptions.Read(ctx, s.Server, reader, once.Query{Tenant: hospital, Key: o.prescription, What: "prescription", Wait: wait})
 		if err != nil {
 			return nil, err
 		}

@@ -95,9 +95,7 @@ func (l Link) Change() (once.SubjectChange, error) {
 // Undoing is Change for Unlink, which needs no Why.
 func (l Link) Undoing() (once.SubjectChange, error) {
 	c, err := l.dated("unlink", onlyPharmacist)
-	if c.Undo = true; err == nil && l.Patient == l.SameAs {
-		err = &once.ConflictError{Why: "an id can't be unlinked from itself"}
-	}
+	c.Undo = true
 	return c, err
 }
 
@@ -124,7 +122,11 @@ func (s Service) Link(ctx context.Context, grant once.Grant, l Link, wait time.D
 // Unlink takes back each link between just these two ids that is dated before its AsOf, even one that has yet to come.
 // Each id keeps its own doses, and both keep their discharges.
 func (s Service) Unlink(ctx context.Context, grant once.Grant, l Link, wait time.Duration) (*Linkage, error) {
-	return l.show(s.changePatient(ctx, grant, l.Undoing, "as_of", wait))
+	shown, err := l.show(s.changePatient(ctx, grant, l.Undoing, "as_of", wait))
+	if err == nil && l.Patient == l.SameAs {
+		return nil, &once.ConflictError{Why: "an id can't be unlinked from itself"}
+	}
+	return shown, err
 }
 
 // Linkage reads how two ids stand, or returns ErrNotLinked.

@@ -87,6 +87,8 @@ type Prescription struct {
 	Position uint64 `json:"position"`
 	// Created is set in the answer to its first message.
 	Created bool `json:"-"`
+	// Lagging says that Doses may still lack a movement that has been answered.
+	Lagging bool `json:"-"`
 }
 
 // A Change is one message about a prescription: its Terms, its Status, or both, which then take effect together.
@@ -100,6 +102,8 @@ type Change struct {
 	OnlyIfPrescribed bool
 	// UnlessOrdered says that a door is to send it only once it has found that no order has the id.
 	UnlessOrdered bool
+	// Counted says that its sender is shown Doses, and so waits while that is Lagging.
+	Counted bool
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -124,7 +128,7 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	if err != nil {
 		return nil, err
 	}
-	revision.Wait = wait
+	revision.Wait, revision.SoFar = wait, !c.Counted
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
 	if err != nil {
 		return nil, tooFarAhead("as_of", err)
@@ -156,19 +160,29 @@ func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 // ErrNoPrescription is the answer to a read of one that has had no message and no dose, or is past its retention.
 var ErrNoPrescription = once.NotFound("there is no such prescription")
 
-// Prescription reads one at once, even if it is Unsettled.
+// Prescription reads one at once, even if it is Unsettled or Lagging.
 func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, id string) (*Prescription, error) {
-	if err := cmp.Or(s.MayRead(grant, hospital), once.CheckName("prescription", id)); err != nil {
+	return s.readPrescription(ctx, grant, once.Query{Tenant: hospital, Key: id, SoFar: true})
+}
+
+// CountedPrescription waits while it is Lagging, and then gives once.ErrUnavailable.
+func (s Service) CountedPrescription(ctx context.Context, grant once.Grant, hospital, id string, wait time.Duration) (*Prescription, error) {
+	return s.readPrescription(ctx, grant, once.Query{Tenant: hospital, Key: id, Wait: wait})
+}
+
+func (s Service) readPrescription(ctx context.Context, grant once.Grant, q once.Query) (*Prescription, error) {
+	if err := cmp.Or(s.MayRead(grant, q.Tenant), once.CheckName("prescription", q.Key)); err != nil {
 		return nil, err
 	}
-	reading, err := prescriptions.Read(ctx, s.Server, grant, once.Query{Tenant: hospital, Key: id, What: "prescription"})
+	q.What = "prescription"
+	reading, err := prescriptions.Read(ctx, s.Server, grant, q)
 	if err != nil {
 		return nil, err
 	}
 	if !reading.Found {
 		return nil, ErrNoPrescription
 	}
-	return ShowPrescription(hospital, id, reading), nil
+	return ShowPrescription(q.Tenant, q.Key, reading), nil
 }
 
 // ShowPrescription returns what a door shows of a reading.
@@ -177,7 +191,7 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
 		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
-		Created: r.Revised && r.Revision == 1,
+		Created: r.Revised && r.Revision == 1, Lagging: r.Lagging,
 	}
 	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt

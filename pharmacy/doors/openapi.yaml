@@ -250,9 +250,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescription
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -294,9 +295,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescriptionStatus
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -1245,7 +1247,7 @@ components:
       description: The prescription. If it is held or stopped, and not unsettled, no dose leaves under it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     Unsettled:
-      description: It is held or stopped, but a cabinet call is out or in doubt, so one dose may yet leave. Send it again to keep waiting.
+      description: It is stored. But one dose may yet leave though it is held or stopped, or doses still lacks a movement. Send it again to keep waiting.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     OutOfStep:
       description: The move is not at the stage for that.
@@ -1340,7 +1342,7 @@ components:
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
         discharged: {type: boolean, description: Its patient's discharge has stopped it.}
         doses: {type: integer, format: int64, description: How many have been released under it.}
-        unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
+        unsettled: {type: boolean, description: "One dose may yet leave though it is held or stopped, or doses still lacks a movement. A PUT then gets 202."}
         revision: {type: integer, format: int64, description: Counts its changes.}
         position: {type: integer, format: int64, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer, format: int64}

@@ -10,16 +10,20 @@ import (
 // routePrescriptions adds them to the JSON door.
 func routePrescriptions(service pharmacy.Service) {
 	get := func(r *http.Request, grant once.Grant) (any, error) {
-		return service.Prescription(r.Context(), grant, r.PathValue("hospital"), r.PathValue("prescription"))
+		return service.CountedPrescription(r.Context(), grant, r.PathValue("hospital"), r.PathValue("prescription"), once.PreferredWait(r))
 	}
 	// put reads the body into the part of the change that it has.
 	put := func(r *http.Request, grant once.Grant, read func(any) error, change pharmacy.Change, part any) (any, error) {
-		change.Hospital, change.ID = r.PathValue("hospital"), r.PathValue("prescription")
+		change.Hospital, change.ID, change.Counted = r.PathValue("hospital"), r.PathValue("prescription"), true
 		if err := readIf(service.MayChange(grant, change), read, part); err != nil {
 			return nil, err
 		}
 		p, err := service.Change(r.Context(), grant, change, once.PreferredWait(r))
-		return answerWith(p, err == nil && p.Unsettled), err
+		if err != nil {
+			return nil, err
+		}
+		p.Unsettled = p.Unsettled || p.Lagging
+		return answerWith(p, p.Unsettled), nil
 	}
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}", get)
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}/status", get)

@@ -42,6 +42,6 @@ func ShowPrescription(hospital, id string, reading *wire.DocketReading) (*pharma
 	}
 	err := errors.Join(r.Terms.UnmarshalBinary(reading.Terms), r.Tally.UnmarshalBinary(reading.Tally))
 	shown := pharmacy.ShowPrescription(hospital, id, r)
-	shown.Unsettled = reading.Busy && shown.Status != pharmacy.Active
+	shown.Unsettled = reading.Lagging || reading.Busy && shown.Status != pharmacy.Active
 	return shown, err
 }

@@ -52,9 +52,8 @@ func (e *Engine) amend(incident *wire.Incident) {
 		} else {
 			e.dockets.Amend(e.stateKey(tenant, claim), incident)
 		}
-		for _, read := range append(e.linkedNow(tenant, claim), claim) {
-			for c := range e.lanes.Queue(e.claimLane(tenant, read)) {
-				reader := e.claimant(c)
+		for _, reader := range e.readersOf(tenant, claim) {
+			if reader.Position != 0 {
 				reader.StaleReads = true
 				e.wake(reader)
 			}

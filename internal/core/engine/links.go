@@ -4,20 +4,25 @@ import (
 	"cmp"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
-	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Package subjects has the links and cut-offs. This file has what they do to tasks.
 //
-// A task keeps the standing that it goes by. It adds entries only under its own id, and is only in that id's lane.
+// A change comes after every position that has been given, and a task goes by the standing that held at its own.
+// So a task's standing follows each change until the task takes its position, and never afterwards. A change is
+// unsettled while an earlier task that goes by other links may still act.
+//
+// No earlier place would do. Say that a task waits, a later one is answered without a link, and then the link comes.
+// If the first took the link, it would come both before the second, by position, and after it, by the link.
+//
+// A task adds entries only under its own id, and is only in that id's lane.
 // It reads those of its other ids too, once the earlier tasks in their lanes have let go.
 
 // Subject returns the standing that the task goes by, or nil. It must not be changed.
@@ -103,11 +108,23 @@ func (t liveTask) wakeFollowers() {
 	delete(e.followers, t.number)
 }
 
-// tasksAbout returns, in order of admission, those that have yet to let go of a history of one of the ids.
+// readersOf returns the tasks that may still read a stored value, under its own key or by a link that they go by.
+func (e *Engine) readersOf(tenant string, claim planning.Claim) []liveTask {
+	tasks := e.claimantsOf(tenant, claim)
+	if isBySubject(e.rules, claim) {
+		for _, number := range e.subjects.Readers.Of(tenant, claim.Key) {
+			tasks = append(tasks, e.numbered(number))
+			e.assert(tasks[len(tasks)-1].HoldsClaims, "a task that has let go is no reader")
+		}
+	}
+	return tasks
+}
+
+// tasksAbout returns, in order of admission, the readers of the histories of those ids.
 func (e *Engine) tasksAbout(tenant string, ids []string) (tasks []liveTask) {
 	for _, state := range e.rules.BySubject() {
 		for _, claim := range underEach(ids, planning.Claim{State: state, History: true}) {
-			tasks = append(tasks, e.claimantsOf(tenant, claim)...)
+			tasks = append(tasks, e.readersOf(tenant, claim)...)
 		}
 	}
 	slices.SortFunc(tasks, compareNumbers)
@@ -127,80 +144,51 @@ func (e *Engine) reviseSubject(r *wire.Revise) Receipt {
 		outcome.Subject, ids = outcome.ID, append(ids, outcome.ID)
 		e.storeRevision(r, subjects.Claim(outcome.ID), outcome.Verdict)
 	}
-	tasks := e.tasksAbout(r.Tenant, ids)
-	settled := e.lastSettled(r.Tenant, ids, tasks)
-	for _, task := range tasks {
-		task.takeStanding(settled)
+	for _, task := range e.tasksAbout(r.Tenant, ids) {
+		task.heedSubject()
 	}
 	after := e.ReadDocket(r.Tenant, subjects.Claim(r.Key))
 	after.Revised = len(altered) > 0
 	return Receipt{Record: wire.Marshal(after)}
 }
 
-// takeStanding follows a change of the task's subject, whose place in the serial order is after that position.
-// A task at or before it goes on by the links that it has, and the change is not settled until it has let go.
-func (t liveTask) takeStanding(settled uint64) {
+// heedSubject follows a change of one of the task's ids. A cut-off stops even a task that came before it, since to fail fits any place.
+func (t liveTask) heedSubject() {
 	e := t.engine
-	standing := e.subjects.Standing(t.tenantName(), t.subject())
-	switch {
-	case t.isDecided() || t.Committed || subjects.Same(standing, t.Subject()):
-	case t.isCutOff(standing):
-		e.stop(t.saved(), &wire.Cancel{By: standing.Latest.By, Why: standing.Latest.Why})
-	case t.Position != 0 && t.Position < settled:
-	case t.canFail():
-		t.forgetReads()
-		e.wake(t)
-	default:
-		t.StaleReads = true // Its call may yet prove void.
+	if t.isDecided() || t.Committed {
+		return
+	}
+	if t.Position == 0 {
+		t.GoBy(e.subjects.Standing(t.tenantName(), t.subject()))
+	}
+	if cut := t.cutOff(); cut != nil {
+		e.stop(t.saved(), &wire.Cancel{By: cut.By, Why: cut.Why})
 	}
 }
 
-// isCutOff asks the task's dockets too, whose rules may take a cut-off for a stop.
-func (t liveTask) isCutOff(standing *wire.Subject) bool {
+// cutOff returns the one that stops the task now, or nil. The rules of its dockets may take their own subject's for a stop.
+func (t liveTask) cutOff() *wire.Signature {
 	e := t.engine
-	if standing.GetLatest() == nil {
-		return false
-	}
 	for i := range t.claims() {
-		if claim := t.plannedClaim(i); docket.IsTable(claim.State) && e.rules.Stops(claim.State, e.ReadDocket(t.tenantName(), claim)) {
-			return true
-		}
-	}
-	return !programOf(e.rules, t.saved()).Plan().Undated && subjects.CutOffOf(standing, t.datedNS, 0) != nil
-}
-
-// lastSettled returns the last position at which a task of one of the ids has acted or been answered. It looks
-// beyond the tasks in flight only if one of those has a position.
-func (e *Engine) lastSettled(tenant string, ids []string, tasks []liveTask) (position uint64) {
-	if !slices.ContainsFunc(tasks, func(t liveTask) bool { return t.Position != 0 }) {
-		return 0
-	}
-	for _, task := range tasks {
-		if !task.canFail() {
-			position = max(position, task.Position)
-		}
-	}
-	for _, id := range ids {
-		for _, state := range e.rules.BySubject() {
-			recent := shelf.Selection{Key: ondisk.HistoryKey(tenant, planning.Claim{State: state, Key: id}), SinceMS: e.ages.WindowStartMS(tenant)}
-			for _, entry := range ondisk.EntriesOf(e.histories.Read(recent, ondisk.AnyPosition), e.table.Fail) {
-				position = max(position, entry.Position)
-			}
-		}
-		for _, item := range e.table.Records.Ranked(archive.Query{Group: tenant, Subject: id, Limit: maxStateLane}) {
-			if record, err := ondisk.Decode(item.Value); err == nil && record.Cell == e.cell && record.Result != planning.Failed {
-				position = max(position, record.Position)
+		if claim := t.plannedClaim(i); docket.IsTable(claim.State) {
+			if reading := e.ReadDocket(t.tenantName(), claim); reading.Subject.GetLatest() != nil && e.rules.Stops(claim.State, reading) {
+				return &wire.Signature{By: reading.Subject.Latest.By, Why: reading.Subject.Latest.Why}
 			}
 		}
 	}
-	return position
+	return e.cancellationAtAdmission(nil, e.subjects.Standing(t.tenantName(), t.subject()), programOf(e.rules, t.saved()).Plan())
 }
 
 // isSubjectBusy reports whether a task may yet act by former links, or though it was cut off. A fact only tells of what is done.
 func (e *Engine) isSubjectBusy(tenant, id string) bool {
 	return slices.ContainsFunc(e.tasksAbout(tenant, e.subjects.IDs(tenant, id)), func(t liveTask) bool {
-		now := e.subjects.Standing(tenant, t.subject())
-		return !callid.IsFact(t.id()) && (!subjects.SameLinks(now, t.Subject()) || !subjects.Same(now, t.Subject()) && t.rare().Cancellation != nil)
+		switch {
+		case callid.IsFact(t.id()):
+			return false
+		case !subjects.SameLinks(e.subjects.Standing(tenant, t.subject()), t.Subject()):
+			return true
+		}
+		return t.rare().Cancellation != nil && t.cutOff() != nil
 	})
 }
 

@@ -107,23 +107,97 @@ func TestAnOrderWaitsForALinkedIDsCallThatIsOut(t *testing.T) {
 	wantUnsettled(t, c, "bob", false)
 }
 
-func TestAWaitingOrderTakesALinkUnlessALaterOneHasGoneWithoutIt(t *testing.T) {
-	for _, overtaken := range []bool{false, true} {
+func unlinkIDs(t *testing.T, c *et.Cell, a, b string) {
+	t.Helper()
+	c.Tick(time.Millisecond)
+	if refusal := changePatient(t, c, linkOf(c, a, b).Undoing); refusal != engine.Accepted {
+		t.Fatalf("the unlink met refusal %d", refusal)
+	}
+}
+
+func TestAnOrderGoesByTheLinksOfItsPositionWhateverComesLater(t *testing.T) {
+	for name, later := range map[string]func(*et.Cell){
+		"nothing":                func(*et.Cell) {},
+		"the link with new date": func(c *et.Cell) { linkIDs(t, c, "ann", "bob") },
+		"another link's date":    func(c *et.Cell) { linkIDs(t, c, "bob", "cy") },
+		"an old discharge": func(c *et.Cell) {
+			changePatient(t, c, pharmacy.Discharge{Hospital: et.Hospital, Patient: "ann", Visit: "v0", At: stampOf(c.Now.Add(-day))}.Change)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			linkIDs(t, c, "bob", "cy")
+			c.Dispense(orderOf(c, "o1", "cy", 3))
+			c.Close("cabinet")
+			c.Place(orderOf(c, "waiting", "ann", 2), et.Free)
+			linkIDs(t, c, "ann", "bob")
+			c.Tick(time.Millisecond)
+			later(c)
+			c.Want("waiting", "pending")
+			for _, id := range []string{"ann", "bob", "cy"} {
+				wantUnsettled(t, c, id, true)
+			}
+			c.Tick(et.Deadline + time.Second)
+			wantUnsettled(t, c, "ann", false)
+		})
+	}
+}
+
+func TestAnUnlinkAndADischargeReachAnOrderThatGoesByTheFormerLink(t *testing.T) {
+	for _, isOut := range []bool{false, true} {
 		c := et.New(t)
-		c.Dispense(orderOf(c, "o1", "bob", 3))
-		c.Close("cabinet")
-		c.Place(orderOf(c, "waiting", "ann", 2), et.Free)
-		if overtaken {
-			placeAtOnce(c, c.Order("later", "bob", "aspirin"), et.Unlisted)
-		}
+		prescribe(t, c)
 		linkIDs(t, c, "ann", "bob")
-		if wantUnsettled(t, c, "ann", overtaken); !overtaken {
-			c.Want("waiting", "rejected dose_limit")
+		if !isOut {
+			c.Close("cabinet")
+		}
+		bobs := prescribed(c, "bobs", 1)
+		bobs.Patient = "bob"
+		c.Place(bobs, et.Free)
+		unlinkIDs(t, c, "ann", "bob")
+		wantUnsettled(t, c, "ann", true)
+		discharge(t, c, "ann")
+		if wantUnsettled(t, c, "ann", isOut); !isOut {
+			c.Want("bobs", "failed cancelled")
 			continue
 		}
-		c.Want("waiting", "pending")
-		c.Tick(et.Deadline + time.Second)
+		c.Reply("cabinet", "bobs", et.Released)
 		wantUnsettled(t, c, "ann", false)
+	}
+}
+
+func TestADischargeSparesTheOwnOrderOfAnIDThatWasUnlinked(t *testing.T) {
+	c := et.New(t)
+	linkIDs(t, c, "ann", "bob")
+	c.Close("cabinet")
+	c.Place(orderOf(c, "bobs", "bob", 1), et.Free)
+	unlinkIDs(t, c, "ann", "bob")
+	discharge(t, c, "ann")
+	c.Want("bobs", "pending")
+}
+
+func TestAnOrderThatWaitsIsNotCheckedAgainAfterAnUnlink(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(orderOf(c, "bobs", "bob", 3))
+	linkIDs(t, c, "ann", "bob")
+	c.Place(orderOf(c, "ahead", "ann", 1), et.Free)
+	c.Place(orderOf(c, "behind", "ann", 2), et.Free)
+	for c.LastPosition() < 3 { // It stands aside at first.
+		c.Tick(100 * time.Millisecond)
+	}
+	unlinkIDs(t, c, "ann", "bob")
+	c.Reply("cabinet", "ahead", et.Released)
+	c.Want("behind", "rejected dose_limit")
+}
+
+func TestAReadThatTakesALinkHasTheDosesBeforeThat(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(orderOf(c, "b1", "bob", 1))
+	began := c.LastPosition()
+	c.Dispense(orderOf(c, "b2", "bob", 1))
+	linkIDs(t, c, "ann", "bob")
+	if read := c.Doses("ann", began); len(read.Doses) != 2 || read.Position != c.LastPosition() {
+		t.Errorf("a read that began at position %d has %+v", began, read)
 	}
 }
 

@@ -94,7 +94,11 @@ func (e *Engine) ReadDocket(tenant string, claim planning.Claim) *wire.DocketRea
 	reading, subject := e.dockets.Read(tenant, e.stateKey(tenant, claim))
 	reading.Subject, reading.Busy = e.subjects.Standing(tenant, subject), claim.State == subjects.Table && e.isSubjectBusy(tenant, claim.Key)
 	for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
-		reading.Busy = reading.Busy || !e.claimant(c).canFail() && !callid.IsFact(e.claimant(c).id())
+		if task := e.claimant(c); callid.IsFact(task.id()) {
+			reading.Lagging = true
+		} else if !task.canFail() {
+			reading.Busy = true
+		}
 	}
 	return reading
 }

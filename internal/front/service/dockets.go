@@ -19,19 +19,26 @@ type ConflictError struct{ Why string }
 
 func (e *ConflictError) Error() string { return e.Why }
 
-// A DocketQuery names a docket, and says how long a revision may wait for the calls that are out.
+// A DocketQuery names a docket, and says how long to wait for the calls that are out, and for the facts that its tally lacks.
 type DocketQuery struct {
 	Tenant string
 	Claim  engine.Claim
 	// What is the trail's name for the request.
 	What string
 	Wait time.Duration
+	// SoFar waits for no fact.
+	SoFar bool
 	// Judge says whether a reading's terms stop every task, and whom they are about. It may be called on any goroutine.
 	Judge func(*wire.DocketReading) (stops bool, subject string)
 }
 
-// isUnsettled reports whether a task may yet act, though the terms forbid it.
+func (q DocketQuery) awaitsFact(reading *wire.DocketReading) bool { return reading.Lagging && !q.SoFar }
+
+// isUnsettled reports whether a task may yet act, though the terms forbid it, or whether a fact is awaited.
 func (q DocketQuery) isUnsettled(reading *wire.DocketReading) bool {
+	if q.awaitsFact(reading) {
+		return true
+	}
 	if !reading.Busy {
 		return false
 	}
@@ -87,12 +94,15 @@ func (s Service) Revise(ctx context.Context, grant access.Grant, q DocketQuery, 
 	return s.awaitStop(ctx, grant, q, reading, deadline), nil
 }
 
-// ReadDocket returns one, which has no terms and no tally if there is none.
+// ReadDocket returns one, which has no terms and no tally if there is none. A fact counts from its first answer, so the read waits for those.
 func (s Service) ReadDocket(ctx context.Context, grant access.Grant, q DocketQuery) (reading *wire.DocketReading, _ error) {
 	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
 		return nil, err
 	}
-	if err := s.read(ctx, grant, q.Tenant, DefaultWait, always(func(e *engine.Engine) { reading = e.ReadDocket(q.Tenant, q.Claim) })); err != nil {
+	if err := s.read(ctx, grant, q.Tenant, cmp.Or(q.Wait, DefaultWait), func(e *engine.Engine, _ uint64) bool {
+		reading = e.ReadDocket(q.Tenant, q.Claim)
+		return !q.awaitsFact(reading)
+	}); err != nil {
 		return nil, err
 	}
 	if err := s.noteDocket(ctx, grant, q, reading); err != nil {
@@ -119,5 +129,6 @@ func (s Service) awaitStop(ctx context.Context, grant access.Grant, q DocketQuer
 	}) != nil {
 		return first
 	}
+	later.Revised = first.Revised && later.Revision.GetNumber() == first.Revision.GetNumber()
 	return later
 }

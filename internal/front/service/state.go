@@ -36,12 +36,12 @@ func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Clai
 	}
 	var reading engine.Reading
 	err = s.read(ctx, grant, tenant, q.Wait, func(e *engine.Engine, position uint64) (ready bool) {
-		found = Reading{Cell: e.Cell(), Position: position, Moves: e.Moves(tenant)}
 		if q.SoFar {
-			reading = e.ReadSoFar(tenant, claim, position)
-			return true
+			reading, ready = e.ReadSoFar(tenant, claim, position), true
+		} else {
+			reading, ready = e.Read(tenant, claim, position)
 		}
-		reading, ready = e.Read(tenant, claim, position)
+		found = Reading{Cell: e.Cell(), Position: reading.Position, Moves: e.Moves(tenant)}
 		return ready
 	})
 	if found.Value = reading.Plain(); err == nil && claim.History {

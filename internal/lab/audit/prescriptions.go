@@ -193,6 +193,18 @@ func (h *hospital) flawInEvery(lives []*life, v *view) (promise Promise, rule, w
 	return promise, rule, what
 }
 
+// mayBeUnder reports whether a movement names the prescription, itself or by way of the doses that it names.
+func (h *hospital) mayBeUnder(m *order, prescription string) bool {
+	const mostSteps = 3 // A return, its removal, and the order of that.
+	for range mostSteps {
+		if m == nil || m.fields.Prescription == prescription {
+			break
+		}
+		m = h.byID[m.fields.Of]
+	}
+	return m != nil && m.fields.Prescription == prescription
+}
+
 func (h *hospital) flawIn(p *life, v *view) (promise Promise, rule, what string) {
 	count := func(orders []*order, such func(*order) bool) (n int) {
 		for _, o := range orders {
@@ -203,9 +215,16 @@ func (h *hospital) flawIn(p *life, v *view) (promise Promise, rule, what string)
 		return n
 	}
 	wasSent := func(o *order) bool { return o.sentUS <= v.EndUS }
-	mayHaveCome, hadEnded := func(o *order) certainty { return certainly(wasSent(o)) }, func(o *order) certainty { return certainly(o.endedUS < v.StartUS) }
-	least := count(p.doses, func(o *order) bool { return min(hadEnded(o), p.counts(o), o.remains(mayHaveCome)) == yes })
-	most := count(p.doses, func(o *order) bool { return min(mayHaveCome(o), p.counts(o), o.remains(hadEnded)) != no })
+	mayHaveCome := func(o *order) certainty { return certainly(wasSent(o)) }
+	// A movement counts from its first answer, unless the view is a change's 202.
+	hadCome := func(o *order) certainty {
+		return certainly(o.endedUS < v.StartUS || o.isMovement() && o.seenUS < v.StartUS && v.HTTP == http.StatusOK)
+	}
+	mayLag := v.HTTP == http.StatusAccepted && slices.ContainsFunc(h.orders, func(o *order) bool {
+		return o.isMovement() && wasSent(o) && o.endedUS >= v.StartUS && h.mayBeUnder(o, p.id)
+	})
+	least := count(p.doses, func(o *order) bool { return min(hadCome(o), p.counts(o), o.remains(mayHaveCome)) == yes })
+	most := count(p.doses, func(o *order) bool { return min(mayHaveCome(o), p.counts(o), o.remains(hadCome)) != no })
 	discharged := h.discharged(p, period{v.StartUS, v.EndUS})
 	resumedUS := p.firstSentUS(func(m *message) bool {
 		return v.Status == held && m.Status == active && m.asOf.After(parseTime(v.StatusAsOf))
@@ -223,7 +242,7 @@ func (h *hospital) flawIn(p *life, v *view) (promise Promise, rule, what string)
 		return Serial, "wrong_discharge", fmt.Sprintf("and discharged is %t", v.Discharged)
 	case v.Doses < least || v.Doses > most:
 		return Serial, "wrong_count", fmt.Sprintf("with %d doses, where %d to %d had been released", v.Doses, least, most)
-	case v.allowsADose() && (v.Status == active || count(p.orders, wasSent) == 0):
+	case v.allowsADose() && !mayLag && (v.Status == active || count(p.orders, wasSent) == 0):
 		return NoGuess, "unsettled_for_nothing", "though it is active or has had no order"
 	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, func(o *order) bool {
 		return !o.isMovement() && o.remains(mayHaveCome) == yes && leftUnderIt(o)

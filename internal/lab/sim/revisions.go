@@ -88,7 +88,7 @@ func (w *world) readDocket(r *reviser) {
 	var reading *wire.DocketReading
 	request := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
 		reading = e.ReadDocket(r.job.Tenant, r.claim())
-		return true
+		return !reading.Lagging
 	}}
 	respond := func(_ *replica.Answer, line *workload.Attempt) { w.showDocket(r, reading, line) }
 	w.attempt(r.job, oneOf(w.random, r.job.cell.replicas...), workload.ReadDocket, request, w.patience(), respond, func(status int) {

@@ -27,14 +27,17 @@ export function prescriptionPage({ signal, cell, query }) {
   /** @type {Prescription} */
   let shown;
   poll(signal, async () => {
-    const answer = await ask(pathAt(hospital, 'prescriptions', id));
+    const answer = await ask(pathAt(hospital, 'prescriptions', id), { waitS: 2 });
     if (signal.aborted) return;
     const found = answer.status === 200;
     if (found) shown = answer.body;
+    // It can't be read while a movement under it waits, and that must not keep anyone from stopping it.
+    const unread = answer.status === 503;
+    if (unread) shown ??= /** @type {Prescription} */ ({ hospital, prescription: id, status: 'active' });
     redraw(state, found && standing(shown, latest(cell).at_ms));
-    redraw(buttons, found && latest(cell).user.may_cancel && offers(shown).map((status) =>
+    redraw(buttons, (found || unread) && latest(cell).user.may_cancel && offers(shown).map((status) =>
       h('button', { id: `set-${status}`, onclick: () => confirm(shown, status, cell) }, `${acts[status].verb}…`)));
-    redraw(body, found ? details(shown) : lack('a prescription', answer));
+    redraw(body, found ? details(shown) : unread ? h('p', { class: 'note warn' }, cannotRead) : lack('a prescription', answer));
   });
   return h('div', null, h('div', { class: 'title start' }, heading(`Prescription ${id}`), state, buttons), body);
 }
@@ -75,6 +78,7 @@ function termsOf(p) {
 }
 
 const mayYetLeave = 'A cabinet call is out or in doubt, so one dose may yet leave. No other will.';
+const cannotRead = 'It cannot be read just now, as while a removal waits behind a cabinet call in doubt.';
 
 /** @param {Prescription} p */
 function details(p) {
@@ -117,7 +121,7 @@ function confirm(p, status, cell) {
       if (unanswered(http)) return { words: `The cell did not answer, so it may or may not have been ${done}. Trying again is safe.` };
       if (http >= 300) return { words: h('b', null, `${capital(body.detail)}.`), final: http !== 400 };
       if (body.status !== status) return { words: [h('b', null, `It was not ${done}. `), `Another message has overruled yours, and it is ${body.status}.`], final: true };
-      return { words: [h('b', null, `It is ${done}. `), body.unsettled ? mayYetLeave : told], tone: body.unsettled ? 'warn' : 'good', final: true };
+      return { words: [h('b', null, `It is ${done}. `), body.unsettled && status !== 'active' ? mayYetLeave : told], tone: body.unsettled ? 'warn' : 'good', final: true };
     },
   });
 }

@@ -32,11 +32,13 @@ type Store struct {
 	tenants *[]uint64
 	homes   *homes.Homes
 	fail    func(error)
+	// Readers has the tasks that have a position, and have yet to let go.
+	Readers Readers
 }
 
 // New returns the store that has that saved state.
 func New(dockets docket.Store, state *wire.EngineState, h *homes.Homes, fail func(error)) *Store {
-	return &Store{dockets, present.Of(state), &state.TenantsWithSubjects, h, fail}
+	return &Store{dockets: dockets, now: present.Of(state), tenants: &state.TenantsWithSubjects, homes: h, fail: fail}
 }
 
 // NoteWrite must be told of each docket that is revised or adopted.
@@ -50,6 +52,10 @@ func (s *Store) placeOf(tenant string) (int, bool) {
 	return slices.BinarySearch(*s.tenants, xxhash.Sum64String(tenant))
 }
 
+func (s *Store) keyOf(tenant, id string) []byte {
+	return ondisk.AppendStateKey(nil, tenant, Claim(id), s.homes.Tenancy(tenant).GetSecondSet())
+}
+
 // load returns nil if nothing has been said of the subject.
 func (s *Store) load(tenant, id string) *wire.Subject {
 	if len(*s.tenants) == 0 || id == "" {
@@ -58,7 +64,7 @@ func (s *Store) load(tenant, id string) *wire.Subject {
 	if _, hasAny := s.placeOf(tenant); !hasAny {
 		return nil
 	}
-	terms := s.dockets.Terms(ondisk.AppendStateKey(nil, tenant, Claim(id), s.homes.Tenancy(tenant).GetSecondSet()))
+	terms := s.dockets.Terms(s.keyOf(tenant, id))
 	if len(terms) == 0 {
 		return nil
 	}
@@ -76,6 +82,17 @@ func (s *Store) Standing(tenant, id string) *wire.Subject {
 		return nil
 	}
 	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest}
+}
+
+// ChangedAfter returns the position after which the subject last changed, or 0 if that was before its tenant last moved.
+func (s *Store) ChangedAfter(tenant, id string) uint64 {
+	if _, hasAny := s.placeOf(tenant); !hasAny {
+		return 0
+	}
+	if reading, _ := s.dockets.Read(tenant, s.keyOf(tenant, id)); reading.Revision.GetMoves() == s.homes.Moves(tenant) {
+		return reading.Revision.GetPosition()
+	}
+	return 0
 }
 
 // IDs returns all of a subject's, with this one first.
