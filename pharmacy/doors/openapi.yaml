@@ -1367,8 +1367,8 @@ components:
         linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
-        moves: {type: integer}
-        position: {type: integer, description: "The link or its undoing came after the order with these moves and this position."}
+        moves: {type: integer, format: int64}
+        position: {type: integer, format: int64, description: "The link or its undoing came after the order with these moves and this position."}
     Discharge:
       type: object
       required: [at]

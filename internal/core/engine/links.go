@@ -160,6 +160,8 @@ func (t liveTask) heedSubject() {
 	}
 	if t.Position == 0 {
 		t.GoBy(e.subjects.Standing(t.tenantName(), t.subject()))
+		t.forgetReads() // Its rules may have looked at the former standing.
+		e.wake(t)
 	}
 	if cut := t.cutOff(); cut != nil {
 		e.stop(t.saved(), &wire.Cancel{By: cut.By, Why: cut.Why})
