@@ -147,11 +147,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [daily_total, max_daily, interacting]
+                required: [daily_total, max_daily, interacting, too_soon_after]
                 properties:
                   daily_total: {type: integer, format: int64, description: What the dose would bring the patient's day to.}
                   max_daily: {type: integer, format: int64}
                   interacting: {type: array, items: {$ref: "#/components/schemas/Dose"}}
+                  too_soon_after: {type: array, items: {$ref: "#/components/schemas/Time"}, description: The times of its prescription's doses that it is too near.}
+                  barred: {type: string, description: "not_prescribed or course_complete, if the override would be rejected so."}
+                  prescription_is: {type: string, description: As in a record's rejection.}
         "404":
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -423,8 +426,9 @@ paths:
       operationId: dischargePatient
       summary: End a visit
       description: |
-        Role: ordering or pharmacist. It stops each prescription that starts before at, and cancels each waiting order
-        that is dated before it, whenever those come. Nothing takes it back.
+        Role: ordering or pharmacist. It stops each prescription that has ever started before at, and cancels each waiting order
+        that is dated before it, whenever those come. It also stops this visit's prescriptions that were written before at
+        and start later. Nothing takes it back.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Discharge"}}}
@@ -1312,6 +1316,7 @@ components:
         every_s: {type: integer, minimum: 1, maximum: 31622400, description: "Doses must be this many seconds apart, less early_s."}
         early_s: {type: integer, minimum: 0, maximum: 7200, description: "Less than every_s. The daily limit looks back 24 hours less this."}
         max_doses: {type: integer, format: int64, minimum: 1}
+        visit: {$ref: "#/components/schemas/ID"}
     StatusChange:
       type: object
       required: [status, as_of, why]
@@ -1336,6 +1341,7 @@ components:
         every_s: {type: integer, format: int64}
         early_s: {type: integer, format: int64}
         max_doses: {type: integer, format: int64}
+        visit: {$ref: "#/components/schemas/ID"}
         status: {type: string, enum: [active, held, stopped]}
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
@@ -1375,6 +1381,8 @@ components:
       additionalProperties: false
       properties:
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean, description: "It stops every prescription that was written before at, whatever its visit and its start."}
+        outpatient: {type: boolean, description: "The visit was no inpatient stay. Unless the patient died, prescriptions that name another visit are spared, with their waiting orders."}
     Discharged:
       type: object
       required: [hospital, patient, visit, at]
@@ -1383,6 +1391,8 @@ components:
         patient: {$ref: "#/components/schemas/ID"}
         visit: {$ref: "#/components/schemas/ID"}
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean}
+        outpatient: {type: boolean}
         by: {type: string}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
     Patient:

@@ -178,7 +178,7 @@ func (t liveTask) cutOff() *wire.Signature {
 			}
 		}
 	}
-	return e.cancellationAtAdmission(nil, e.subjects.Standing(t.tenantName(), t.subject()), programOf(e.rules, t.saved()).Plan())
+	return e.subjects.CutOffOf(e.rules, t.tenantName(), e.subjects.Standing(t.tenantName(), t.subject()), programOf(e.rules, t.saved()).Plan())
 }
 
 // isSubjectBusy reports whether a task may yet act by former links, or though it was cut off. A fact only tells of what is done.
@@ -214,12 +214,9 @@ func (r linkedRequest) Match(id string, particulars []string) identity.Match {
 }
 
 // cancellationAtAdmission is given the one that has overtaken the request, if any.
-func (e *Engine) cancellationAtAdmission(overtaking *wire.Signature, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
+func (e *Engine) cancellationAtAdmission(tenant string, overtaking *wire.Signature, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
 	if plan.Fact {
 		return nil
 	}
-	if standing == nil || plan.Undated {
-		return overtaking
-	}
-	return cmp.Or(overtaking, subjects.CutOffOf(standing, plan.DatedNS, e.state.NowMs))
+	return cmp.Or(overtaking, e.subjects.CutOffOf(e.rules, tenant, standing, plan))
 }

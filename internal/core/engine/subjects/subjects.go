@@ -81,7 +81,7 @@ func (s *Store) Standing(tenant, id string) *wire.Subject {
 	if len(subject.GetLinked()) == 0 && subject.GetLatest() == nil {
 		return nil
 	}
-	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest}
+	return &wire.Subject{Linked: subject.Linked, Latest: subject.Latest, Earlier: subject.Earlier}
 }
 
 // ChangedAfter returns the position after which the subject last changed, or 0 if that was before its tenant last moved.
@@ -102,16 +102,3 @@ func (s *Store) IDs(tenant, id string) []string {
 
 // SameLinks compares two standings of one id.
 func SameLinks(a, b *wire.Subject) bool { return slices.Equal(a.GetLinked(), b.GetLinked()) }
-
-// Same compares their cut-offs too.
-func Same(a, b *wire.Subject) bool {
-	return SameLinks(a, b) && a.GetLatest().GetAtNs() == b.GetLatest().GetAtNs()
-}
-
-// CutOffOf returns the cancellation of a task with that date, or nil.
-func CutOffOf(standing *wire.Subject, datedNS, nowMS int64) *wire.Signature {
-	if cut := standing.GetLatest(); cut != nil && datedNS < cut.AtNs {
-		return &wire.Signature{By: cut.By, Why: cut.Why, AtMs: nowMS}
-	}
-	return nil
-}
