@@ -19,9 +19,6 @@ import (
 // So a task's standing follows each change until the task takes its position, and never afterwards. A change is
 // unsettled while an earlier task that goes by other links may still act.
 //
-// No earlier place would do. Say that a task waits, a later one is answered without a link, and then the link comes.
-// If the first took the link, it would come both before the second, by position, and after it, by the link.
-//
 // A task adds entries only under its own id, and is only in that id's lane.
 // It reads those of its other ids too, once the earlier tasks in their lanes have let go.
 
@@ -184,13 +181,9 @@ func (t liveTask) cutOff() *wire.Signature {
 // isSubjectBusy reports whether a task may yet act by former links, or though it was cut off. A fact only tells of what is done.
 func (e *Engine) isSubjectBusy(tenant, id string) bool {
 	return slices.ContainsFunc(e.tasksAbout(tenant, e.subjects.IDs(tenant, id)), func(t liveTask) bool {
-		switch {
-		case callid.IsFact(t.id()):
-			return false
-		case !subjects.SameLinks(e.subjects.Standing(tenant, t.subject()), t.Subject()):
-			return true
-		}
-		return t.rare().Cancellation != nil && t.cutOff() != nil
+		isBehind := !subjects.SameLinks(e.subjects.Standing(tenant, t.subject()), t.Subject())
+		isStopped := t.rare().Cancellation != nil && t.cutOff() != nil
+		return !callid.IsFact(t.id()) && (isBehind || isStopped)
 	})
 }
 

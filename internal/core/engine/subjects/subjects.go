@@ -2,6 +2,9 @@
 //
 // Each id has a docket, so it is stored, moved and expired as one. A change is written to the docket of every id that
 // it bears on, and so a task reads only its own. A tenant that has never had one reads nothing.
+//
+// A change comes after every position that has been given, since no earlier place fits all answers. Say that a task waits, a later
+// one is answered without a link, and then the link comes. If the first task took the link, it would come after the second.
 package subjects
 
 import (
