@@ -58,12 +58,27 @@ type Scan struct {
 	To     time.Time
 	// What is the trail's name for the read.
 	What string
+	// Saw, unless nil, is told of each moment at which records are read, before those are visited. The cell goes on meanwhile.
+	Saw func(Horizon)
+}
+
+// A Horizon says which records a [Scan] may lack.
+type Horizon struct {
+	// No task had come after that count of Moves and that Position.
+	Moves, Position uint64
+	// Gone is the latest that a task can have ended and have no record.
+	Gone time.Time
 }
 
 // Scan is for a report that is made from many records. It gives visit each of them once, the latest admitted first, while
 // that wants more. It then asks which of them the client will be shown, and puts those in the trail. After an error none may be shown.
 func (s *Server[R]) Scan(ctx context.Context, grant Grant, q Scan, visit func(*Record[R]) (more bool), shown func() []About) error {
-	err := s.host.Service.Scan(ctx, grant, q.Tenant, q.To, func(kept *record.Record) (bool, error) {
+	saw := func(horizon service.Horizon) {
+		if q.Saw != nil {
+			q.Saw(Horizon(horizon))
+		}
+	}
+	err := s.host.Service.Scan(ctx, grant, q.Tenant, q.To, saw, func(kept *record.Record) (bool, error) {
 		typed, err := s.typed(kept, nil)
 		return err == nil && visit(typed), err
 	})

@@ -59,6 +59,9 @@ type LedgerLine struct {
 	// since the bin's last release explain. After a refill it is negative.
 	Remaining *int64 `json:"remaining,omitempty"`
 	Skip      int64  `json:"skip,omitempty"`
+
+	// isOpen says that nobody knows yet what it takes from its bin. Such an order is not listed.
+	isOpen bool
 }
 
 // A ledgerPlace is where a line comes.
@@ -78,25 +81,32 @@ type ledgerCursor struct {
 	ledgerPlace
 	Remaining       *int64
 	Taken, Returned int64
+	// Since is when the last release was admitted.
+	Since time.Time
 }
 
 // pass marks a release that skips. A cabinet's count may leave out its movements, or only its returns, which go to a box of their own.
-func (c *ledgerCursor) pass(line *LedgerLine) {
+//
+// A release is held against the last only if all the lines between them are known. One is not while it is open, and
+// one that came after the last release may have expired if that release was admitted no later than gone.
+func (c *ledgerCursor) pass(line *LedgerLine, gone time.Time) {
 	if c.Cabinet != line.Cabinet || c.Drug != line.Drug {
 		*c = ledgerCursor{}
 	}
 	switch c.ledgerPlace = line.place(); {
+	case line.isOpen:
+		c.Remaining = nil
 	case line.Effect == NewDose:
 		c.Taken += line.Quantity
 	case line.Kind == Returned:
 		c.Returned += line.Quantity
 	case line.Remaining != nil:
-		if c.Remaining != nil {
-			if gone := *c.Remaining - line.Quantity - *line.Remaining; gone != 0 && gone != c.Taken {
-				line.Skip = gone - c.Taken + c.Returned
+		if c.Remaining != nil && c.Since.After(gone) {
+			if less := *c.Remaining - line.Quantity - *line.Remaining; less != 0 && less != c.Taken {
+				line.Skip = less - c.Taken + c.Returned
 			}
 		}
-		c.Remaining, c.Taken, c.Returned = line.Remaining, 0, 0
+		c.Remaining, c.Taken, c.Returned, c.Since = line.Remaining, 0, 0, line.AdmittedAt
 	}
 }
 
@@ -106,9 +116,21 @@ type ledgerDraft struct {
 	// A zero time is no bound.
 	from, to time.Time
 	cursor   ledgerCursor
-	// lines has no more than two pages. unseen has those outside its time that may come among or before them.
+	// lines has no more than two pages. unseen has those that it does not list, and that may come among or before them.
 	lines, unseen []LedgerLine
 	edge          *ledgerEdge
+	// began is nil until the first records are read, and gone is that of the latest.
+	began *once.Horizon
+	gone  time.Time
+}
+
+func (d *ledgerDraft) see(horizon once.Horizon) {
+	d.began, d.gone = cmp.Or(d.began, &horizon), horizon.Gone
+}
+
+// isLaterThanRead reports whether the line took its place after the read began. An earlier line of its bin may then have been missed.
+func (d *ledgerDraft) isLaterThanRead(line *LedgerLine) bool {
+	return d.began != nil && cmp.Or(cmp.Compare(line.Moves, d.began.Moves), cmp.Compare(line.Position, d.began.Position)) > 0
 }
 
 // Ledger reads all the hospital's records of that time, and back to the last release of each bin on the page.
@@ -117,7 +139,7 @@ func (s Service) Ledger(ctx context.Context, grant once.Grant, q LedgerQuery) (*
 	if err = cmp.Or(s.MayRead(grant, q.Hospital), err); err != nil {
 		return nil, err
 	}
-	scan := once.Scan{Tenant: q.Hospital, What: "ledger"}
+	scan := once.Scan{Tenant: q.Hospital, What: "ledger", Saw: d.see}
 	if !d.to.IsZero() {
 		scan.To = d.to.Add(overlap)
 	}
@@ -144,8 +166,9 @@ func (s Service) Ledger(ctx context.Context, grant once.Grant, q LedgerQuery) (*
 func (d *ledgerDraft) add(line LedgerLine) {
 	isEarly := line.AdmittedAt.Before(d.from)
 	switch {
+	case d.isLaterThanRead(&line):
 	case isEarly && !d.edgeOfPage().takes(&line), line.place().compare(d.cursor.ledgerPlace) <= 0:
-	case isEarly, !d.to.IsZero() && !line.AdmittedAt.Before(d.to):
+	case isEarly, line.isOpen && line.Kind == Released, !d.to.IsZero() && !line.AdmittedAt.Before(d.to):
 		d.unseen = append(d.unseen, line)
 	default:
 		if d.lines = append(d.lines, line); len(d.lines) > 2*d.Limit {
@@ -180,9 +203,9 @@ func (d *ledgerDraft) page() *Ledger {
 	slices.SortFunc(d.unseen, byPlace)
 	for i := range lines {
 		for ; len(d.unseen) > 0 && byPlace(d.unseen[0], lines[i]) < 0; d.unseen = d.unseen[1:] {
-			d.cursor.pass(&d.unseen[0])
+			d.cursor.pass(&d.unseen[0], d.gone)
 		}
-		d.cursor.pass(&lines[i])
+		d.cursor.pass(&lines[i], d.gone)
 	}
 	page := &Ledger{Lines: lines}
 	if hasMore {
@@ -227,9 +250,10 @@ func (q LedgerQuery) lineOf(r *once.Record[order]) (line LedgerLine, isLine bool
 	if o.isMovement() {
 		m := o.asMovement()
 		line.Kind, line.Of, line.Witness, line.Effect, line.At = m.Kind, m.OrderId, m.Witness, effectIn(r.Note("effect")), o.happenedAt().UTC()
+		line.isOpen = m.Kind == Taken && line.Effect == ""
 	} else if bin.UnmarshalJSON(r.Reply(cabinet)) == nil && bin.Released {
 		line.At, line.Remaining = r.MadeAt(cabinet), &bin.Remaining
-	} else {
+	} else if line.isOpen = r.EndedAt.IsZero() && r.Position != 0 && r.Reply(cabinet) == nil; !line.isOpen {
 		return line, false
 	}
 	var drug listing

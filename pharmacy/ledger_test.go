@@ -3,15 +3,20 @@ package pharmacy
 import (
 	"testing"
 	"time"
+
+	"larchfield.example/unidose/once"
 )
 
 func TestTheLedgerMarksOnlyWhatItsMovementsDoNotExplain(t *testing.T) {
+	gone := time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
 	release := func(remaining int64) LedgerLine {
-		return LedgerLine{Kind: Released, Quantity: 1, Remaining: &remaining}
+		return LedgerLine{Kind: Released, Quantity: 1, Remaining: &remaining, AdmittedAt: gone.Add(time.Millisecond)}
 	}
 	taken, returned, seen := LedgerLine{Kind: Taken, Effect: NewDose, Quantity: 3}, LedgerLine{Kind: Returned, Quantity: 2}, LedgerLine{Kind: Taken, Effect: SameDose, Quantity: 1}
 	otherBin := release(7)
 	otherBin.Drug = "another"
+	open, old := LedgerLine{Kind: Released, Quantity: 1, isOpen: true}, release(99)
+	old.AdmittedAt = gone
 	for name, c := range map[string]struct {
 		lines []LedgerLine
 		skip  int64
@@ -24,16 +29,35 @@ func TestTheLedgerMarksOnlyWhatItsMovementsDoNotExplain(t *testing.T) {
 		"returned to a box":         {[]LedgerLine{taken, returned, release(96)}, 0},
 		"more than was taken":       {[]LedgerLine{taken, release(94)}, 2},
 		"taken before the last one": {[]LedgerLine{taken, release(96), release(92)}, 3},
+		"behind an open call":       {[]LedgerLine{open, release(98)}, 0},
+		"missing later":             {[]LedgerLine{open, release(98), release(95)}, 2},
+		"after expired lines":       {[]LedgerLine{old, release(88)}, 0},
 		"another bin's first":       {[]LedgerLine{otherBin}, 0},
 	} {
 		var cursor ledgerCursor
 		lines := append([]LedgerLine{release(100)}, c.lines...)
 		for i := range lines {
-			cursor.pass(&lines[i])
+			cursor.pass(&lines[i], gone)
 		}
 		if got := lines[len(lines)-1].Skip; got != c.skip {
 			t.Errorf("%s: it skips %d, want %d", name, got, c.skip)
 		}
+	}
+}
+
+func TestTheLedgerListsNeitherAnOpenCallNorALineFromAfterItBegan(t *testing.T) {
+	d, _ := LedgerQuery{}.draft()
+	d.see(once.Horizon{Position: 3})
+	d.see(once.Horizon{Position: 5})
+	for _, position := range []int64{5, 3, 2, 1} { // The fourth came too late for the scan.
+		line := LedgerLine{Kind: Released, Quantity: 1, Position: uint64(position), AdmittedAt: time.Unix(position, 0), isOpen: position == 2}
+		if !line.isOpen {
+			line.Remaining = new(100 - position)
+		}
+		d.add(line)
+	}
+	if lines := d.page().Lines; len(lines) != 2 || lines[1].Position != 3 || lines[1].Skip != 0 {
+		t.Errorf("it has %+v", lines)
 	}
 }
 

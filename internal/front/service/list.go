@@ -43,7 +43,14 @@ type List struct {
 	// At is the cell's time when it was made.
 	At time.Time
 
-	next *engine.ListPlace
+	next    *engine.ListPlace
+	horizon Horizon
+}
+
+// A Horizon is a once.Horizon, which explains it.
+type Horizon struct {
+	Moves, Position uint64
+	Gone            time.Time
 }
 
 // States names all that a task can be in.
@@ -73,7 +80,12 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 func (s Service) page(ctx context.Context, grant access.Grant, query engine.ListQuery, only func(id string) bool) (list *List, err error) {
 	var begun *engine.List
 	var nowMS int64
-	err = s.scan(ctx, grant, query.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
+	var horizon Horizon
+	look := func(e *engine.Engine) {
+		begun, nowMS = e.BeginList(query), e.NowMS()
+		horizon = Horizon{e.Moves(query.Tenant), e.LastPosition(), time.UnixMilli(max(e.GoneMS(), begun.Carriers.GoneMS)).UTC()}
+	}
+	err = s.scan(ctx, grant, query.Tenant, look, func(view *engine.View) (_ int, err error) {
 		tasks, next := view.FinishList(begun)
 		list, err = s.decodeList(tasks, next, only)
 		return sizeOf(tasks), err
@@ -81,7 +93,7 @@ func (s Service) page(ctx context.Context, grant access.Grant, query engine.List
 	if err != nil {
 		return nil, err
 	}
-	list.At = time.UnixMilli(nowMS).UTC()
+	list.At, list.horizon = time.UnixMilli(nowMS).UTC(), horizon
 	return list, nil
 }
 
@@ -143,7 +155,7 @@ func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery
 }
 
 // Scan is once.Server.Scan, but for the trail.
-func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to time.Time, visit func(*record.Record) (more bool, _ error)) error {
+func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to time.Time, saw func(Horizon), visit func(*record.Record) (more bool, _ error)) error {
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
 		return err
 	}
@@ -156,6 +168,7 @@ func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to
 		if err != nil {
 			return err
 		}
+		saw(list.horizon)
 		for _, task := range list.Records {
 			if more, err := visit(task); !more || err != nil {
 				return err
