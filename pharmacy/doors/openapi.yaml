@@ -253,9 +253,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescription
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -297,9 +298,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescriptionStatus
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -366,26 +368,26 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     delete:
-      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      parameters:
+        - {name: as_of, in: query, required: true, description: When it was decided. Keep it for a resend., schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/Prefer"
       operationId: unlinkPatients
       summary: Undo the link between just these two ids
       description: |
-        Role: pharmacist. Each id keeps its own doses, and both keep their discharges.
+        Role: pharmacist. The latest of a pair's links and unlinks holds, and in a tie the link, so this is safe to send
+        again, and in any order. Each id keeps its own doses, and both keep their discharges.
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
-          description: It is undone. Other links may still join the two.
+          description: It is stored. If linked is still true, a later link or links by way of others join the two.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
         "202":
           description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
-        "404":
-          description: They are not linked.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
-          description: They are linked only by way of others.
+          description: as_of is over 5 minutes ahead, the two ids are the same, or one has had 64 links. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
@@ -1249,7 +1251,7 @@ components:
       description: The prescription. If it is held or stopped, and not unsettled, no dose leaves under it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     Unsettled:
-      description: It is held or stopped, but a cabinet call is out or in doubt, so one dose may yet leave. Send it again to keep waiting.
+      description: It is stored. But one dose may yet leave though it is held or stopped, or doses still lacks a movement. Send it again to keep waiting.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     OutOfStep:
       description: The move is not at the stage for that.
@@ -1346,7 +1348,7 @@ components:
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
         discharged: {type: boolean, description: Its patient's discharge has stopped it.}
         doses: {type: integer, format: int64, description: How many have been released under it.}
-        unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
+        unsettled: {type: boolean, description: "One dose may yet leave though it is held or stopped, or doses still lacks a movement. A PUT then gets 202."}
         revision: {type: integer, format: int64, description: Counts its changes.}
         position: {type: integer, format: int64, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer, format: int64}
@@ -1371,6 +1373,8 @@ components:
         linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+        moves: {type: integer, format: int64}
+        position: {type: integer, format: int64, description: "The link or its undoing came after the order with these moves and this position."}
     Discharge:
       type: object
       required: [at]
