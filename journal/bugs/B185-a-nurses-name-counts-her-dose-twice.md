@@ -6,6 +6,7 @@
 
 **Cause** `reconcile` compared `by` and `prescription` too, and takes any line that differs for another dose. The call also went as UTF-8 with no MSH-18, which in HL7 means ASCII.
 
-**Fix** It compares only the patient, cabinet, drug and quantity, as the manual says. A call, a forwarded event or an ACK with an error now names UTF-8 in MSH-18 if it needs to. One that is all ASCII is unchanged.
+**Fix** It compares only the patient, cabinet, drug and quantity, as the manual says. A call or a forwarded event now names UTF-8 in MSH-18 if it needs to. One that is all ASCII is unchanged.
+The door's ACKs still name none. Their only such letters are echoes of the sender's own.
 
 **Test** `TestADoseCountsOnceHoweverItsCabinetSpellsItsNurse` and `TestACallNamesItsCharacterSetOnlyIfItNeedsOne`.

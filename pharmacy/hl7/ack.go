@@ -42,7 +42,7 @@ func (x *exchange) acknowledge(codes codes) []byte {
 	for _, o := range troubled {
 		ack = appendError(ack, o, x.header.Field(12), mixed)
 	}
-	return er7.Declared(ack)
+	return ack
 }
 
 // remark goes in MSA-3 of a success, since many senders take any ERR for a failure.

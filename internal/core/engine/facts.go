@@ -30,7 +30,7 @@ func (e *Engine) receiveFact(tenant, id string, at ondisk.Stored, program Progra
 		named = e.cancellable(tenant, plan.Names)
 	}
 	wasLogged := e.ages.LostUntilMS(tenant) != 0 && e.nameEntry(tenant, id).LostFact // That holds whatever its date.
-	mayRepeat := wasLogged || e.ages.MayRepeatFact(tenant, plan) || e.mayRepeatLapsed(at, plan)
+	mayRepeat := wasLogged || e.ages.MayRepeatFact(tenant, plan.Undated, plan.DatedNS) || e.mayRepeatLapsed(at, plan)
 	return program.Receive(named.Request, mayRepeat)
 }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
-	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -144,10 +143,10 @@ func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
 	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
 }
 
-// MayRepeatFact reports whether a fact with that plan is dated so that it may have been recorded, and then forgotten or lost.
-func (a *Ages) MayRepeatFact(tenant string, plan *planning.Plan) bool {
+// MayRepeatFact reports whether a fact of that date, or of none, may have been recorded, and then forgotten or lost.
+func (a *Ages) MayRepeatFact(tenant string, undated bool, datedNS int64) bool {
 	forgottenMS := max(a.ForgottenMS(tenant), a.PassedOverMS(tenant), a.LostUntilMS(tenant))
-	return forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS)
+	return forgottenMS != 0 && (undated || datedNS <= forgottenMS*ondisk.NsPerMS)
 }
 
 // AllFormerlyAgreed has even those that FormerlyAgreed leaves out, and that the next change will drop.
