@@ -41,9 +41,7 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 	wantAnswer(t, c.caller.place("a1", newOrder("o1", "ann", "d0001", 1)), http.StatusOK, "dispensed")
 	untold := newOrder("r1", "ann", "d0001", 1)
 	wantAnswer(t, c.report("a2", "returned", untold, "o1"), http.StatusAccepted, "came_off")
-	if output, _ := c.command("status"); !strings.Contains(output, "billing, whose mapping lacks {kind}") {
-		t.Errorf("status says:\n%s", output)
-	}
+	c.says(c.deployment.Dir, false, "billing, whose mapping lacks {kind}", "status")
 	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
 
 	mapWith(`, kind = "{kind}"`)

@@ -132,10 +132,7 @@ func TestCellsRetireAmidKillsAndOtherMovesAndNothingIsLeftBehind(t *testing.T) {
 }
 
 func TestACellThatOnceDeferredABillRetires(t *testing.T) {
-	d := deployment{&cells{byName: map[string]*et.Cell{}}, t}
-	for _, name := range []string{"a", "b", "c"} {
-		d.byName[name] = et.NewIn(t, name, &wire.Placement{Cells: []string{"a"}}, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 10 })
-	}
+	d := deploy(t, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 10 })
 	a := d.byName["a"]
 	a.Close("billing")
 	a.TimeOut()
