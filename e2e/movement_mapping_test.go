@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -40,8 +41,14 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 	})
 	wantAnswer(t, c.caller.place("a1", newOrder("o1", "ann", "d0001", 1)), http.StatusOK, "dispensed")
 	untold := newOrder("r1", "ann", "d0001", 1)
-	wantAnswer(t, c.report("a2", "returned", untold, "o1"), http.StatusAccepted, "came_off")
-	c.says(c.deployment.Dir, false, "billing, whose mapping lacks {kind}", "status")
+	eventually(t, func() error {
+		got := c.reportOnce("a2", "returned", untold, "o1")
+		said, _ := exec.Command(c.binary(), "status", c.deployment.Dir).CombinedOutput()
+		if got.status != http.StatusAccepted || !strings.Contains(string(said), "billing, whose mapping lacks {kind}") {
+			return fmt.Errorf("the return gets %s, and status says %s", got.body, said)
+		}
+		return nil
+	})
 	wantAnswer(t, c.caller.place("a3", newOrder("o2", "ann", "d0001", 2)), http.StatusOK, "dispensed")
 
 	mapWith(`, kind = "{kind}"`)
@@ -53,12 +60,7 @@ reply = [{status = [200], fields = {ref = "{call}"}}]`, more), 0o600))
 		}
 		return nil
 	})
-	eventually(t, func() error {
-		if got := c.report("a5", "returned", untold, "o1"); got.status != http.StatusOK {
-			return fmt.Errorf("the return that waited gets %s", got.body)
-		}
-		return nil
-	})
+	wantAnswer(t, c.report("a5", "returned", untold, "o1"), http.StatusOK, "recorded", "came_off")
 	wantAnswer(t, c.caller.place("a4", newOrder("o3", "ann", "d0001", 3)), http.StatusOK, "dispensed")
 	wantAnswer(t, c.report("a5", "returned", newOrder("r2", "ann", "d0001", 1), "o2"), http.StatusOK, "recorded", "came_off")
 	var got string
