@@ -23,6 +23,8 @@ func TestALineIsWhatTheTagsSay(t *testing.T) {
 			value.SetString("a \"b\"\né")
 		case reflect.Slice:
 			value.SetBytes([]byte(`{"state":"dispensed"}`))
+		case reflect.Bool:
+			value.SetBool(true)
 		default:
 			value.SetInt(-7)
 		}
