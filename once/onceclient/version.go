@@ -20,6 +20,8 @@ type Versions struct {
 	Own         VersionRange `json:"own"`
 	// Shims has those that the replica is in touch with, by name.
 	Shims map[string]VersionRange `json:"shims"`
+	// Spares is the same for the machines that hold no name.
+	Spares map[string]VersionRange `json:"spares,omitempty"`
 	// AwaitedSystem, unless empty, is one that a newer version calls, and that no shim is ready to reach.
 	AwaitedSystem string `json:"awaited_system,omitempty"`
 }

@@ -1803,6 +1803,7 @@ components:
         spares_ready: {type: array, items: {type: string}}
         irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
         disk_full: {type: boolean, description: "A spare has no room to spare, and so takes no name."}
+        awaits_spares: {type: array, items: {type: string}, description: "The silent spares that a cell which has lost three disks must hear before it goes on."}
         keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
@@ -1861,6 +1862,7 @@ components:
             oldest_in_use: {type: integer, format: int64, description: "The oldest rules under which an order has yet to end, or else the cell's."}
             own: {type: object, description: The range that this replica's build has.}
             shims: {type: object, description: "The range of each shim that it is in touch with, by name."}
+            spares: {type: object, description: "The same for each spare."}
             awaited_system: {type: string, description: "A system that a newer version calls, and that no shim is ready to reach."}
         sync_ms: {type: integer, format: int64, description: How long a write of the replica's log now takes.}
         slow:

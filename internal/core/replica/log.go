@@ -189,7 +189,7 @@ func (r *Replica) writeLog() {
 		Head: &wire.LogHead{
 			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index, LastTerm: last.term,
 			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss, Lives: slices.Clone(r.lives.known[1:]),
-			OutvotedBy: uint32(r.applier.outvotedBy), Chartered: r.chartered(), Machine: r.trustedOn(),
+			OutvotedBy: uint32(r.applier.outvotedBy), Chartered: r.chartered(), Machine: r.trustedOn(), Left: r.leftMarkers,
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 		// A write that only notes the loss promises nothing. So the marker still tells the true disk from any other copy.

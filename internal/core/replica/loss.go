@@ -3,8 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // The ways in which a disk can be known to have lost what its replica once promised.
@@ -50,6 +53,26 @@ func (s Saved) matchesMarker() bool {
 		return false
 	}
 	return onDisk.Incarnation == marker.Incarnation && onDisk.Syncs >= marker.Syncs || marker.EqualVT(s.Head.Inherited)
+}
+
+// maxLeftMarkers is how many of a disk's earlier hosts, or boots, it remembers.
+const maxLeftMarkers = 8
+
+// leftMarkers is for the heads that a replica will write. A disk that starts without its marker may have left it on another host.
+func (s Saved) leftMarkers() []*wire.Marker {
+	if s.Head.GetMarker() == nil || s.matchesMarker() {
+		return s.Head.GetLeft()
+	}
+	left := append(slices.Clone(s.Head.Left), s.Head.Marker)
+	return left[max(0, len(left)-maxLeftMarkers):]
+}
+
+// MarkerIsOutdated reports whether the disk has all that the marker counts, and has run elsewhere since.
+// Such a marker says nothing for or against the disk, so the shell must take it for none.
+func (s Saved) MarkerIsOutdated() bool {
+	return s.Marker != nil && !s.matchesMarker() && slices.ContainsFunc(s.Head.GetLeft(), func(left *wire.Marker) bool {
+		return left.Incarnation == s.Marker.Incarnation && left.Syncs >= s.Marker.Syncs
+	})
 }
 
 // ErrOtherMachine refuses an operator's word for a disk that may be a copy. Its first machine may still have

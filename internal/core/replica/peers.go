@@ -216,7 +216,7 @@ func (r *Replica) heartbeat() {
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),
-			SilencesMs: vigil.SilencesMS, HeardNames: vigil.Heard, CaughtUp: vigil.CaughtUp,
+			SilencesMs: vigil.SilencesMS, HeardNames: vigil.Heard, CaughtUp: vigil.CaughtUp, DiskLost: r.diskIsLost(),
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (r *Replica) takeProbeAnswer(id uint64, heartbeat *wire.Heartbeat) {
 		// The best log may since have been lost with its disk, uncommitted. Any two
 		// rounds give a safe floor, so keep the newest or nobody could be elected.
 		t.floor.log = found.log
-	} else if t.round >= 2 && trustedPeers < quorum {
+	} else if t.round >= 2 && trustedPeers < quorum && r.AwaitedSpares() == nil {
 		t.floor = &found
 		r.node.AdoptTerm(id, found.term)
 	}

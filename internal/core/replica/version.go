@@ -17,15 +17,15 @@ import (
 type Versions struct {
 	Cell *wire.CellVersion
 	Own  *wire.Versions
-	// Shims has those that are in touch, by name.
-	Shims map[string]*wire.Versions
+	// Shims and Spares have those that are in touch, by name.
+	Shims, Spares map[string]*wire.Versions
 	// Awaited, unless empty, is a system that a newer version calls, and that no shim is ready to reach.
 	Awaited string
 }
 
 // Versions returns the replica's own view.
 func (r *Replica) Versions() Versions {
-	v := Versions{Cell: r.view.version, Own: r.Rules.Versions(), Shims: map[string]*wire.Versions{}}
+	v := Versions{Cell: r.view.version, Own: r.Rules.Versions(), Shims: map[string]*wire.Versions{}, Spares: r.vigil.Builds(r.Machines)}
 	for _, link := range r.shims {
 		if r.isCurrent(link) {
 			v.Shims[link.name] = link.versions
@@ -56,6 +56,10 @@ func (r *Replica) commonVersion() *wire.CellVersion {
 		} else if name != engine.OtherCells {
 			return nil
 		}
+	}
+	// A silent spare may be lost for good, so it holds nothing back. It gets no name if it returns on an older build.
+	for _, versions := range r.vigil.Builds(r.Machines) {
+		common = common.Meet(versions.GetNewest())
 	}
 	common.Rules, _ = r.newestServed(common.Rules)
 	return common

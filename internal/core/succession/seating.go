@@ -4,6 +4,9 @@
 // wire.Holders, which only a committed entry changes. A Vigil tells the leader when to propose that, Hearsay
 // spreads the result to those who don't read the log, and a Seating says what follows from it.
 //
+// A machine's holders only go forward. A cell that has lost its latest can go back on them only by an operator's
+// stamp, which a restore and the lifting of a fence give, and which outranks all earlier holders.
+//
 // A new holder starts as any blank disk does: it claims a life and catches up before it counts. So
 // a node whose Holders are out of date may be slow to hear a name, and never counts one twice.
 // spec/spares.pml is the model.
@@ -77,21 +80,6 @@ func (s Seating) CatchingUp(id uint64) bool {
 	return s.holder(id).GetMachine() != "" && !s.holder(id).CaughtUp
 }
 
-// MayErase reports whether the machine, which has a disk of that name, has no more need of it.
-func (s Seating) MayErase(machine string, disk uint64) bool {
-	if id := s.NameOf(machine); id != 0 {
-		// It offered to take that name with no disk, so this one is a copy that was put back, or was begun by mistake.
-		return id != disk && s.holder(id).GetMachine() != ""
-	}
-	return s.holder(disk).GetCaughtUp()
-}
-
-// Word is what the machine says of itself. disk is the name whose disk it has, or zero.
-// While it must keep one, it can only take that name back.
-func (s Seating) Word(machine string, disk uint64) *wire.Word {
-	return &wire.Word{Holders: s.Holders, Offers: s.NameOf(machine) == 0 && (disk == 0 || s.CatchingUp(disk)), Only: disk}
-}
-
 // zoneOf returns "" for a machine that the configuration lacks.
 func (s Seating) zoneOf(machine string) string {
 	if i := slices.IndexFunc(s.Machines, func(m Machine) bool { return m.Name == machine }); i >= 0 {
@@ -115,12 +103,25 @@ func (s Seating) Fits(id uint64, zone string) bool { return s.neighbours(id, zon
 
 // with returns the Holders that follow these, with one change.
 func (s Seating) with(id uint64, changed *wire.Holder) *wire.Holders {
-	next := &wire.Holders{RestoredMs: s.Holders.GetRestoredMs(), Version: s.Holders.GetVersion() + 1}
+	next := &wire.Holders{RestoredMs: s.Holders.GetRestoredMs(), Incarnation: s.Holders.GetIncarnation(), Version: s.Holders.GetVersion() + 1}
 	for other := uint64(1); other <= size; other++ {
 		next.List = append(next.List, cmp.Or(s.holder(other), &wire.Holder{}))
 	}
 	next.List[id-1] = changed
 	return next
+}
+
+// At returns a copy of the Holders that says where in the log they took effect.
+func At(holders *wire.Holders, point *wire.Point) *wire.Holders {
+	return &wire.Holders{RestoredMs: holders.RestoredMs, Incarnation: holders.Incarnation, Version: holders.Version, List: holders.List, Point: point}
+}
+
+// Stamped returns the Holders of a cell's new incarnation. They move no name, and outrank those of the history that was lost.
+func Stamped(holders *wire.Holders, incarnation uint64, point *wire.Point) *wire.Holders {
+	return &wire.Holders{
+		RestoredMs: max(point.AtMs, holders.GetRestoredMs()+1), Incarnation: incarnation,
+		Version: holders.GetVersion() + 1, List: holders.GetList(), Point: point,
+	}
 }
 
 // Ousts reports whether the Holders have handed the name to another machine than that one.

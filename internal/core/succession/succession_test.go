@@ -8,7 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-const patience = 10 * time.Second
+const patience, maxStep = 10 * time.Second, 250 * time.Millisecond
 
 var machines = []Machine{{"a1", "z1"}, {"a2", "z1"}, {"a3", "z2"}, {"a4", "z2"}, {"a5", "z3"}, {"s1", "z3"}, {"s2", "z4"}, {"s3", "z2"}}
 
@@ -32,7 +32,7 @@ func vigilOf(holders *wire.Holders, spares ...string) *Vigil {
 	v := &Vigil{}
 	v.Learn(holders)
 	for _, spare := range spares {
-		v.HearWord(spare, Seating{machines, holders}.Word(spare, 0), 0)
+		v.HearWord(spare, Seating{machines, holders}.Word(spare, Disk{}), 0)
 	}
 	return v
 }
@@ -69,10 +69,10 @@ func TestANameCountsAsHeardForTheWholeWait(t *testing.T) {
 
 func TestOnlyTimeInWhichTheCellRanCountsAsSilence(t *testing.T) {
 	v := &Vigil{}
-	v.Pass(5, 100*time.Millisecond, true)
-	v.Pass(5, time.Hour, false)
+	v.Pass(5, 100*time.Millisecond, maxStep, true)
+	v.Pass(5, time.Hour, maxStep, false)
 	v.Hear(2, time.Hour)
-	if got, want := v.Pass(5, 2*time.Hour, true), []uint64{350, 250, 350, 350, 0}; !slices.Equal(got, want) {
+	if got, want := v.Pass(5, 2*time.Hour, maxStep, true), []uint64{350, 250, 350, 350, 0}; !slices.Equal(got, want) {
 		t.Errorf("after an outage and a pause the silences are %v, want %v", got, want)
 	}
 }
@@ -92,10 +92,10 @@ func TestNamesGoOneAtATimeUnlessOneDragsOn(t *testing.T) {
 	v, reports := vigilOf(first, "s2"), missing(3, 2)
 	wantNext(t, v, reports, nil)
 	for now := time.Duration(0); now <= patience; now += maxStep {
-		v.Pass(5, now, true)
+		v.Pass(5, now, maxStep, true)
 	}
 	wantNext(t, v, reports, nil) // The offer has lapsed.
-	v.HearWord("s2", Seating{machines, first}.Word("s2", 0), patience)
+	v.HearWord("s2", Seating{machines, first}.Word("s2", Disk{}), patience)
 	wantNext(t, v, reports, handed(first, 2, "s2", false))
 	reports[0].CaughtUp = true
 	wantNext(t, v, reports, handed(first, 1, "s1", true))
@@ -107,15 +107,62 @@ func TestAnOfferUnderOtherHoldersIsNone(t *testing.T) {
 	wantNext(t, v, missing(3, 2), nil)
 }
 
-func TestADiskIsKeptUntilASuccessorHasCaughtUpAndServesOnlyItsOwnName(t *testing.T) {
+func TestWhatBecomesOfADisk(t *testing.T) {
+	saved, last := &wire.Point{Stretch: 7, Index: 10}, &wire.Point{Stretch: 7, Index: 12}
+	disk := Disk{Name: 1, Saved: saved, Last: last}
+	pending := handed(nil, 1, "s2", false)
+	done := handed(pending, 1, "s2", true)
+	stamped, restored := Stamped(done, 9, &wire.Point{AtMs: 5}), &wire.Holders{RestoredMs: 1}
+	says := func(machine string, holders *wire.Holders, has ...*wire.Point) Hearsay {
+		return Hearsay{machine: {Holders: holders, Has: has}}
+	}
+	for name, test := range map[string]struct {
+		machine string
+		holders *wire.Holders
+		disk    Disk
+		heard   Hearsay
+		want    Fate
+	}{
+		"the successor has it":          {"a1", done, disk, says("s2", done, saved), Erase},
+		"it is still catching up":       {"a1", pending, disk, says("s2", pending, saved), Keep},
+		"it has only caught up":         {"a1", done, disk, says("s2", done), Keep},
+		"another machine has it":        {"a1", done, disk, says("a2", done, saved), Keep},
+		"it spoke under other holders":  {"a1", done, disk, says("s2", pending, saved), Keep},
+		"a stamp came after the disk":   {"a1", stamped, disk, says("s2", stamped, saved), Keep},
+		"and the successor has its end": {"a1", stamped, disk, says("s2", stamped, last), Erase},
+		"the name was restored":         {"s2", restored, disk, says("a1", restored, saved, last), Keep},
+		"the holder's own":              {"s2", done, disk, says("s2", done, saved), Keep},
+		"diverged":                      {"a1", done, Disk{Name: 1, Saved: saved, Last: last, Diverged: true}, says("s2", done, saved), Keep},
+		"unread":                        {"a1", done, Disk{Name: 1}, says("s2", done, nil), Keep},
+		"damaged":                       {"a1", done, Disk{Name: 1, Damaged: true}, nil, SetAside},
+		"with no entry":                 {"a1", pending, Disk{Name: 1, Last: &wire.Point{}}, nil, Erase},
+		"a copy at another's holder":    {"a1", handed(done, 5, "a1", true), disk, nil, SetAside},
+		"the wrong folder":              {"a2", done, disk, says("s2", done, saved), Keep},
+	} {
+		if got := (Seating{machines, test.holders}).FateOf(test.machine, test.disk, test.heard); got != test.want {
+			t.Errorf("%s: its fate is %d, and not %d", name, got, test.want)
+		}
+	}
+}
+
+func TestAStampOutranksTheLostHistoryAndMovesNoName(t *testing.T) {
+	kept := handed(&wire.Holders{RestoredMs: 100}, 1, "s2", true)
+	lost := handed(handed(kept, 2, "s1", true), 3, "s3", true)
+	for _, atMS := range []int64{5, 200} {
+		if stamped := Stamped(kept, 9, &wire.Point{AtMs: atMS}); Compare(stamped, lost) <= 0 || (Seating{machines, stamped}).Holder(1) != "s2" {
+			t.Errorf("at %d the stamp is {%v}", atMS, stamped)
+		}
+	}
+}
+
+func TestAKeptDiskServesOnlyItsOwnName(t *testing.T) {
 	pending := Seating{machines, handed(nil, 1, "s2", false)}
-	done, restored := Seating{machines, handed(pending.Holders, 1, "s2", true)}, Seating{machines, &wire.Holders{RestoredMs: 1}}
-	if pending.MayErase("a1", 1) || !done.MayErase("a1", 1) || done.MayErase("s2", 1) || restored.MayErase("s2", 1) || restored.Word("s2", 1).Offers {
-		t.Error("a disk is erased too soon, never, or is offered after a restore")
+	if restored := (Seating{machines, &wire.Holders{RestoredMs: 1}}); restored.Word("s2", Disk{Name: 1}).Offers || pending.Word("a1", Disk{Name: 1, Diverged: true}).Offers {
+		t.Error("a disk is offered after a restore, or though it has diverged")
 	}
 	v := vigilOf(pending.Holders, "s1")
 	v.sinceHandover = patience
-	v.HearWord("a1", pending.Word("a1", 1), 0)
+	v.HearWord("a1", pending.Word("a1", Disk{Name: 1}), 0)
 	wantNext(t, v, missing(3, 1), handed(pending.Holders, 1, "a1", false))
 	wantNext(t, v, missing(3, 2), handed(pending.Holders, 2, "s1", false))
 }
@@ -132,25 +179,40 @@ func TestAMessageCountsOnlyIfBothEndsAgreeOnItsName(t *testing.T) {
 	}
 }
 
-func TestWhoseWordIsTaken(t *testing.T) {
+func TestWhoseWordAShimTakes(t *testing.T) {
 	old := handed(nil, 1, "s1", true)
 	next := handed(old, 2, "s2", false)
+	type said map[string]*wire.Holders
 	for name, test := range map[string]struct {
-		heard              Hearsay
-		attested, believed *wire.Holders
+		said said
+		want *wire.Holders
 	}{
-		"two spares":          {Hearsay{"s2": next, "s3": next}, old, old},
-		"a replica":           {Hearsay{"a3": next}, old, next},
-		"three machines":      {Hearsay{"s2": next, "s3": next, "a1": next}, next, next},
-		"three that are late": {Hearsay{"a1": nil, "a2": nil, "a3": nil}, nil, old},
-		"three of each":       {Hearsay{"a1": nil, "a2": nil, "a3": nil, "a4": next, "a5": next, "s1": next}, next, next},
-		"five blank disks":    {Hearsay{"a1": nil, "a2": nil, "a3": nil, "a4": nil, "a5": nil, "s1": next}, nil, nil},
+		"two spares":                 {said{"s2": next, "s3": next}, old},
+		"a replica":                  {said{"a3": next}, old},
+		"three machines":             {said{"s2": next, "s3": next, "a1": next}, next},
+		"three of each":              {said{"a1": nil, "a2": nil, "a3": nil, "a4": next, "a5": next, "s1": next}, next},
+		"five that one knows better": {said{"a1": nil, "a2": nil, "a3": nil, "a4": nil, "a5": nil, "s1": next}, old},
+		"a cell on old disks":        {said{"a1": nil, "a2": nil, "a3": nil}, nil},
 	} {
+		heard := Hearsay{}
+		for machine, holders := range test.said {
+			heard[machine] = &wire.Word{Holders: holders}
+		}
 		for range 20 { // A map has no order.
-			attested, believed := test.heard.Attested(old), test.heard.Believed(Seating{machines, old})
-			if Compare(attested, test.attested) != 0 || Compare(believed, test.believed) != 0 {
-				t.Fatalf("from %s, a shim takes {%v} and a machine {%v}", name, attested, believed)
+			if got := heard.Attested(old); Compare(got, test.want) != 0 {
+				t.Fatalf("from %s, a shim takes {%v}", name, got)
 			}
 		}
+	}
+}
+
+func TestThreeLostDisksWaitForAllButOneOfTheSpares(t *testing.T) {
+	for want, heard := range map[int][]string{3: nil, 2: {"s1", "a1"}, 0: {"s1", "s2"}} {
+		if got := vigilOf(nil, heard...).Awaited(machines); len(got) != want {
+			t.Errorf("with %v in touch, it waits for %v", heard, got)
+		}
+	}
+	if got := vigilOf(handed(handed(nil, 1, "s1", true), 2, "s2", true)).Awaited(machines); got != nil {
+		t.Errorf("after two handovers it waits for %v", got)
 	}
 }

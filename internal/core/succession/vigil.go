@@ -12,12 +12,13 @@ const (
 	WordGap = 250 * time.Millisecond
 	// offerLife is how long a spare's last word stands.
 	offerLife = 4 * WordGap
-	// maxStep is the most that one Pass counts for. A replica that was paused heard nobody, through nobody's fault.
-	maxStep = 250 * time.Millisecond
 )
 
 // A Vigil is one replica's watch over its peers and the spares. The zero value is ready.
 type Vigil struct {
+	// Version is the cell's. A spare whose build lacks it could not run a name.
+	Version *wire.CellVersion
+
 	holders *wire.Holders
 	now     time.Duration
 	// These count only time in which the replica's cell ran, so the end of an outage replaces nobody.
@@ -77,8 +78,55 @@ func (v *Vigil) HearWord(machine string, word *wire.Word, now time.Duration) {
 	v.words[machine] = heardWord{word, now}
 }
 
+// current returns the machine's word if that is recent, and was said under these holders, or else nil.
+func (v *Vigil) current(machine string) *wire.Word {
+	if word, heard := v.words[machine]; heard && v.now-word.at <= offerLife && Compare(word.Holders, v.holders) == 0 {
+		return word.Word
+	}
+	return nil
+}
+
+// Builds returns the versions of each machine that is in touch and holds no name.
+func (v *Vigil) Builds(machines []Machine) map[string]*wire.Versions {
+	builds := map[string]*wire.Versions{}
+	for _, machine := range machines {
+		if word := v.current(machine.Name); word != nil && (Seating{machines, v.holders}).NameOf(machine.Name) == 0 {
+			builds[machine.Name] = word.Versions
+		}
+	}
+	return builds
+}
+
+// Asked returns the entries that the machines which keep a disk of the name are asking its holder about.
+func (v *Vigil) Asked(machines []Machine, id uint64) (points []*wire.Point) {
+	for _, machine := range machines {
+		if word := v.current(machine.Name); word.GetAsks() != nil && word.Only == id {
+			points = append(points, word.Asks)
+		}
+	}
+	return points
+}
+
+// Awaited returns the spares that five replicas must hear before they go on from three lost disks.
+//
+// A handover is on three disks. If those are lost, the five may be machines that have since been replaced, and
+// know nothing of it, while the true cell is whole and out of reach. At least two of its whole disks are then on
+// other machines, so one spare may stay silent. A first machine that has lost its name is not waited for: it may be gone for good.
+func (v *Vigil) Awaited(machines []Machine) (silent []string) {
+	for _, spare := range machines[min(size, len(machines)):] {
+		if (Seating{machines, v.holders}).NameOf(spare.Name) == 0 && v.current(spare.Name) == nil {
+			silent = append(silent, spare.Name)
+		}
+	}
+	if len(silent) <= 1 {
+		return nil
+	}
+	return silent
+}
+
 // Pass gives the time. If the replica's cell is running, it returns each name's silence in milliseconds.
-func (v *Vigil) Pass(own uint64, now time.Duration, running bool) (silencesMS []uint64) {
+// It counts for at most maxStep, since a replica that was paused heard nobody, through nobody's fault.
+func (v *Vigil) Pass(own uint64, now, maxStep time.Duration, running bool) (silencesMS []uint64) {
 	step := min(now-v.now, maxStep)
 	if v.now = now; !running {
 		return nil
@@ -173,11 +221,11 @@ func (v *Vigil) Obstacle(machines []Machine, id uint64) string {
 	return NoSpare
 }
 
-// Spares returns the machines that are in touch, and offer to take a name.
+// Spares returns the machines that are in touch, offer to take a name, and could run it.
 func (v *Vigil) Spares(machines []Machine) (spares []Machine) {
 	for _, machine := range machines {
 		// An offer that was made under other Holders may have been taken up since.
-		if word := v.words[machine.Name]; word.GetOffers() && v.now-word.at <= offerLife && Compare(word.Holders, v.holders) == 0 {
+		if word := v.current(machine.Name); word.GetOffers() && word.Versions.Has(v.Version) {
 			spares = append(spares, machine)
 		}
 	}

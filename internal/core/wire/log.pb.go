@@ -126,6 +126,8 @@ type Entry struct {
 	TakesOver bool `protobuf:"varint,130,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
 	// A name is handed over, or its new holder has caught up. The engine has no part in it.
 	Holders *Holders `protobuf:"bytes,460,opt,name=holders,proto3" json:"holders,omitempty"`
+	// Holders that the leader has been told of, and had not applied. See replica/succession.go.
+	Heard *Holders `protobuf:"bytes,461,opt,name=heard,proto3" json:"heard,omitempty"`
 	// It comes first, and covers all that follows. See EncodeEntry.
 	Checksum      uint32 `protobuf:"fixed32,131,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,6 +328,13 @@ func (x *Entry) GetTakesOver() bool {
 func (x *Entry) GetHolders() *Holders {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *Entry) GetHeard() *Holders {
+	if x != nil {
+		return x.Heard
 	}
 	return nil
 }
@@ -2889,7 +2898,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\fdocket.proto\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\x10succession.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xde\a\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\x10succession.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x87\b\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2919,7 +2928,8 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x12\x1e\n" +
 	"\n" +
 	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholders\x12\x1b\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholders\x12'\n" +
+	"\x05heard\x18\xcd\x03 \x01(\v2\x10.unidose.HoldersR\x05heard\x12\x1b\n" +
 	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksumJ\x04\b)\x10*J\x04\b*\x10+\"W\n" +
 	"\vFirstWindow\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
@@ -3213,46 +3223,47 @@ var file_log_proto_depIdxs = []int32{
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
 	29, // 10: unidose.Entry.holders:type_name -> unidose.Holders
-	7,  // 11: unidose.Proposal.sections:type_name -> unidose.Section
-	0,  // 12: unidose.Section.kind:type_name -> unidose.Section.Kind
-	11, // 13: unidose.Command.admit:type_name -> unidose.Admit
-	16, // 14: unidose.Command.reply:type_name -> unidose.Reply
-	17, // 15: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	18, // 16: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	20, // 17: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	21, // 18: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	23, // 19: unidose.Command.unsent:type_name -> unidose.Unsent
-	24, // 20: unidose.Command.resolve:type_name -> unidose.Resolve
-	9,  // 21: unidose.Command.act:type_name -> unidose.Act
-	30, // 22: unidose.Command.move:type_name -> unidose.MoveStep
-	31, // 23: unidose.Command.events:type_name -> unidose.Events
-	32, // 24: unidose.Command.testimony:type_name -> unidose.Testimony
-	33, // 25: unidose.Command.replay:type_name -> unidose.ReplayStep
-	34, // 26: unidose.Command.evidence:type_name -> unidose.Evidence
-	35, // 27: unidose.Command.closure:type_name -> unidose.Closure
-	12, // 28: unidose.Command.cancel:type_name -> unidose.Cancel
-	13, // 29: unidose.Command.override:type_name -> unidose.Override
-	15, // 30: unidose.Command.notice:type_name -> unidose.Notice
-	36, // 31: unidose.Command.revise:type_name -> unidose.Revise
-	5,  // 32: unidose.Act.change_settings:type_name -> unidose.Settings
-	26, // 33: unidose.Act.assign:type_name -> unidose.Instances
-	37, // 34: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	38, // 35: unidose.Act.unfence:type_name -> unidose.Fence
-	39, // 36: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	40, // 37: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	10, // 38: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	41, // 39: unidose.Act.raise:type_name -> unidose.Raise
-	30, // 40: unidose.Act.move:type_name -> unidose.MoveStep
-	33, // 41: unidose.Act.replay:type_name -> unidose.ReplayStep
-	14, // 42: unidose.Override.consents:type_name -> unidose.Consent
-	19, // 43: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	22, // 44: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
-	16, // 45: unidose.Resolve.reply:type_name -> unidose.Reply
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 11: unidose.Entry.heard:type_name -> unidose.Holders
+	7,  // 12: unidose.Proposal.sections:type_name -> unidose.Section
+	0,  // 13: unidose.Section.kind:type_name -> unidose.Section.Kind
+	11, // 14: unidose.Command.admit:type_name -> unidose.Admit
+	16, // 15: unidose.Command.reply:type_name -> unidose.Reply
+	17, // 16: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	18, // 17: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	20, // 18: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	21, // 19: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	23, // 20: unidose.Command.unsent:type_name -> unidose.Unsent
+	24, // 21: unidose.Command.resolve:type_name -> unidose.Resolve
+	9,  // 22: unidose.Command.act:type_name -> unidose.Act
+	30, // 23: unidose.Command.move:type_name -> unidose.MoveStep
+	31, // 24: unidose.Command.events:type_name -> unidose.Events
+	32, // 25: unidose.Command.testimony:type_name -> unidose.Testimony
+	33, // 26: unidose.Command.replay:type_name -> unidose.ReplayStep
+	34, // 27: unidose.Command.evidence:type_name -> unidose.Evidence
+	35, // 28: unidose.Command.closure:type_name -> unidose.Closure
+	12, // 29: unidose.Command.cancel:type_name -> unidose.Cancel
+	13, // 30: unidose.Command.override:type_name -> unidose.Override
+	15, // 31: unidose.Command.notice:type_name -> unidose.Notice
+	36, // 32: unidose.Command.revise:type_name -> unidose.Revise
+	5,  // 33: unidose.Act.change_settings:type_name -> unidose.Settings
+	26, // 34: unidose.Act.assign:type_name -> unidose.Instances
+	37, // 35: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	38, // 36: unidose.Act.unfence:type_name -> unidose.Fence
+	39, // 37: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	40, // 38: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 39: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	41, // 40: unidose.Act.raise:type_name -> unidose.Raise
+	30, // 41: unidose.Act.move:type_name -> unidose.MoveStep
+	33, // 42: unidose.Act.replay:type_name -> unidose.ReplayStep
+	14, // 43: unidose.Override.consents:type_name -> unidose.Consent
+	19, // 44: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	22, // 45: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	16, // 46: unidose.Resolve.reply:type_name -> unidose.Reply
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -137,6 +137,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Holders.EqualVT(that.Holders) {
 		return false
 	}
+	if !this.Heard.EqualVT(that.Heard) {
+		return false
+	}
 	if !this.Instances.EqualVT(that.Instances) {
 		return false
 	}
@@ -1684,6 +1687,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Heard != nil {
+		size, err := m.Heard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Holders != nil {
 		size, err := m.Holders.MarshalToSizedBufferVT(dAtA[:i])
@@ -4347,6 +4362,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Holders.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Heard != nil {
+		l = m.Heard.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Instances != nil {
 		l = m.Instances.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6069,6 +6088,42 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.Holders = &Holders{}
 			}
 			if err := m.Holders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 461:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Heard == nil {
+				m.Heard = &Holders{}
+			}
+			if err := m.Heard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -439,6 +439,8 @@ type Heartbeat struct {
 	CaughtUp bool `protobuf:"varint,461,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// In such a cell: the ids of the names that the sender has heard within timing.replace_after, with its own.
 	HeardNames []uint64 `protobuf:"varint,658,rep,packed,name=heard_names,json=heardNames,proto3" json:"heard_names,omitempty"`
+	// In such a cell: the sender's disk is known to have lost something.
+	DiskLost bool `protobuf:"varint,659,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
 	// The sender's disk has no room to spare. See replica/room.go.
 	DiskFull      bool `protobuf:"varint,490,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -774,6 +776,13 @@ func (x *Heartbeat) GetHeardNames() []uint64 {
 		return x.HeardNames
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetDiskLost() bool {
+	if x != nil {
+		return x.DiskLost
+	}
+	return false
 }
 
 func (x *Heartbeat) GetDiskFull() bool {
@@ -2067,7 +2076,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xd6\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xf4\n" +
 	"\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
@@ -2120,6 +2129,7 @@ const file_messages_proto_rawDesc = "" +
 	"\tcaught_up\x18\xcd\x03 \x01(\bR\bcaughtUp\x12 \n" +
 	"\vheard_names\x18\x92\x05 \x03(\x04R\n" +
 	"heardNames\x12\x1c\n" +
+	"\tdisk_lost\x18\x93\x05 \x01(\bR\bdiskLost\x12\x1c\n" +
 	"\tdisk_full\x18\xea\x03 \x01(\bR\bdiskFull\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +

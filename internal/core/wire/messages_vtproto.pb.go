@@ -341,6 +341,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskLost {
+		i--
+		if m.DiskLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.HeardNames) > 0 {
 		var pksize2 int
 		for _, num := range m.HeardNames {
@@ -2104,6 +2116,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DiskLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4430,6 +4445,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeardNames", wireType)
 			}
+		case 659:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3792,7 +3792,9 @@ type LogHead struct {
 	// The replica holds a charter that is not yet spent. See replica/charter.go.
 	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// The machine on which the disk was last trusted, or zero. See replica/loss.go.
-	Machine       uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The last markers that the disk left where it has run before, oldest first.
+	Left          []*Marker `protobuf:"bytes,462,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3916,6 +3918,13 @@ func (x *LogHead) GetMachine() uint64 {
 		return x.Machine
 	}
 	return 0
+}
+
+func (x *LogHead) GetLeft() []*Marker {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -4568,7 +4577,7 @@ const file_state_proto_rawDesc = "" +
 	"\runsent_number\x18\xbd\n" +
 	" \x01(\x04R\funsentNumber\x12\"\n" +
 	"\fforwarded_ms\x18\xbe\n" +
-	" \x01(\x03R\vforwardedMs\"\x87\x03\n" +
+	" \x01(\x03R\vforwardedMs\"\xad\x03\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -4585,7 +4594,8 @@ const file_state_proto_rawDesc = "" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
 	"outvotedBy\x12\x1d\n" +
 	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12\x19\n" +
-	"\amachine\x18\xad\x02 \x01(\x06R\amachine\"\xc2\x01\n" +
+	"\amachine\x18\xad\x02 \x01(\x06R\amachine\x12$\n" +
+	"\x04left\x18\xce\x03 \x03(\v2\x0f.unidose.MarkerR\x04left\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +
@@ -4741,13 +4751,14 @@ var file_state_proto_depIdxs = []int32{
 	12, // 58: unidose.Binding.recipient:type_name -> unidose.Recipient
 	29, // 59: unidose.LogHead.marker:type_name -> unidose.Marker
 	29, // 60: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 61: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 62: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	29, // 61: unidose.LogHead.left:type_name -> unidose.Marker
+	27, // 62: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 63: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

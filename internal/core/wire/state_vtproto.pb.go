@@ -1582,6 +1582,23 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this.Machine != that.Machine {
 		return false
 	}
+	if len(this.Left) != len(that.Left) {
+		return false
+	}
+	for i, vx := range this.Left {
+		vy := that.Left[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Marker{}
+			}
+			if q == nil {
+				q = &Marker{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.LastTerm != that.LastTerm {
 		return false
 	}
@@ -4973,6 +4990,20 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.Left) > 0 {
+		for iNdEx := len(m.Left) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Left[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1c
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Machine != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
@@ -6694,6 +6725,12 @@ func (m *LogHead) SizeVT() (n int) {
 	}
 	if m.Machine != 0 {
 		n += 10
+	}
+	if len(m.Left) > 0 {
+		for _, e := range m.Left {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LastTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
@@ -16335,6 +16372,40 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 462:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Left", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Left = append(m.Left, &Marker{})
+			if err := m.Left[len(m.Left)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastTerm", wireType)

@@ -26,12 +26,16 @@ const (
 // Holders comes only from a committed entry, or from a restore. With none, each name is on its own machine.
 type Holders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// When the cell was last restored, which gave each name back to its own machine.
+	// The stamp: when an operator last restored the cell, or lifted its fence.
 	RestoredMs int64 `protobuf:"varint,1,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
-	// Counts the changes since then.
+	// Counts the changes.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// One for each name in the order of their ids, or none.
-	List          []*Holder `protobuf:"bytes,3,rep,name=list,proto3" json:"list,omitempty"`
+	List []*Holder `protobuf:"bytes,3,rep,name=list,proto3" json:"list,omitempty"`
+	// The entry at which they took effect. Those of a restore have none, nor have those of format 13.
+	Point *Point `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
+	// The cell's incarnation when they were stamped.
+	Incarnation   uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,11 +91,25 @@ func (x *Holders) GetList() []*Holder {
 	return nil
 }
 
+func (x *Holders) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Holders) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is empty if the name has never been handed over.
 	Machine string `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	// That machine has caught up, so no earlier holder's disk is needed.
+	// That machine has caught up.
 	CaughtUp      bool `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -147,8 +165,14 @@ type Word struct {
 	// As they are on its disk.
 	Holders *Holders `protobuf:"bytes,1,opt,name=holders,proto3" json:"holders,omitempty"`
 	// It holds no name, and would take one: any, or else only the one with this id.
-	Offers        bool   `protobuf:"varint,2,opt,name=offers,proto3" json:"offers,omitempty"`
-	Only          uint64 `protobuf:"varint,3,opt,name=only,proto3" json:"only,omitempty"`
+	Offers bool   `protobuf:"varint,2,opt,name=offers,proto3" json:"offers,omitempty"`
+	Only   uint64 `protobuf:"varint,3,opt,name=only,proto3" json:"only,omitempty"`
+	// It would erase its disk of that name, if the name's holder had this entry.
+	Asks *Point `protobuf:"bytes,4,opt,name=asks,proto3" json:"asks,omitempty"`
+	// From a holder: the entries that it was asked about, and has.
+	Has []*Point `protobuf:"bytes,5,rep,name=has,proto3" json:"has,omitempty"`
+	// Those that its build can run.
+	Versions      *Versions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,23 +228,49 @@ func (x *Word) GetOnly() uint64 {
 	return 0
 }
 
+func (x *Word) GetAsks() *Point {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+func (x *Word) GetHas() []*Point {
+	if x != nil {
+		return x.Has
+	}
+	return nil
+}
+
+func (x *Word) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 var File_succession_proto protoreflect.FileDescriptor
 
 const file_succession_proto_rawDesc = "" +
 	"\n" +
-	"\x10succession.proto\x12\aunidose\"i\n" +
+	"\x10succession.proto\x12\aunidose\x1a\rversion.proto\x1a\rwitness.proto\"\xb1\x01\n" +
 	"\aHolders\x12\x1f\n" +
 	"\vrestored_ms\x18\x01 \x01(\x03R\n" +
 	"restoredMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\x04list\x18\x03 \x03(\v2\x0f.unidose.HolderR\x04list\"?\n" +
+	"\x04list\x18\x03 \x03(\v2\x0f.unidose.HolderR\x04list\x12$\n" +
+	"\x05point\x18\x04 \x01(\v2\x0e.unidose.PointR\x05point\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"?\n" +
 	"\x06Holder\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"^\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"\xd3\x01\n" +
 	"\x04Word\x12*\n" +
 	"\aholders\x18\x01 \x01(\v2\x10.unidose.HoldersR\aholders\x12\x16\n" +
 	"\x06offers\x18\x02 \x01(\bR\x06offers\x12\x12\n" +
-	"\x04only\x18\x03 \x01(\x04R\x04onlyB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x04only\x18\x03 \x01(\x04R\x04only\x12\"\n" +
+	"\x04asks\x18\x04 \x01(\v2\x0e.unidose.PointR\x04asks\x12 \n" +
+	"\x03has\x18\x05 \x03(\v2\x0e.unidose.PointR\x03has\x12-\n" +
+	"\bversions\x18\x06 \x01(\v2\x11.unidose.VersionsR\bversionsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_succession_proto_rawDescOnce sync.Once
@@ -236,18 +286,24 @@ func file_succession_proto_rawDescGZIP() []byte {
 
 var file_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_succession_proto_goTypes = []any{
-	(*Holders)(nil), // 0: unidose.Holders
-	(*Holder)(nil),  // 1: unidose.Holder
-	(*Word)(nil),    // 2: unidose.Word
+	(*Holders)(nil),  // 0: unidose.Holders
+	(*Holder)(nil),   // 1: unidose.Holder
+	(*Word)(nil),     // 2: unidose.Word
+	(*Point)(nil),    // 3: unidose.Point
+	(*Versions)(nil), // 4: unidose.Versions
 }
 var file_succession_proto_depIdxs = []int32{
 	1, // 0: unidose.Holders.list:type_name -> unidose.Holder
-	0, // 1: unidose.Word.holders:type_name -> unidose.Holders
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: unidose.Holders.point:type_name -> unidose.Point
+	0, // 2: unidose.Word.holders:type_name -> unidose.Holders
+	3, // 3: unidose.Word.asks:type_name -> unidose.Point
+	3, // 4: unidose.Word.has:type_name -> unidose.Point
+	4, // 5: unidose.Word.versions:type_name -> unidose.Versions
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_succession_proto_init() }
@@ -255,6 +311,8 @@ func file_succession_proto_init() {
 	if File_succession_proto != nil {
 		return
 	}
+	file_version_proto_init()
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,6 +21,7 @@ type versions struct {
 	OldestInUse   uint32                  `json:"oldest_in_use"`
 	Own           versionRange            `json:"own"`
 	Shims         map[string]versionRange `json:"shims"`
+	Spares        map[string]versionRange `json:"spares,omitempty"`
 	AwaitedSystem string                  `json:"awaited_system,omitempty"`
 }
 
@@ -32,9 +33,13 @@ func showRange(vs *wire.Versions) versionRange {
 
 func showVersions(status health.Status) versions {
 	known := status.Versions
-	shown := versions{showVersion(known.Cell), status.OldestInUse, showRange(known.Own), map[string]versionRange{}, known.Awaited}
-	for name, has := range known.Shims {
-		shown.Shims[name] = showRange(has)
+	return versions{showVersion(known.Cell), status.OldestInUse, showRange(known.Own), showRanges(known.Shims), showRanges(known.Spares), known.Awaited}
+}
+
+func showRanges(nodes map[string]*wire.Versions) map[string]versionRange {
+	shown := map[string]versionRange{}
+	for name, has := range nodes {
+		shown[name] = showRange(has)
 	}
 	return shown
 }

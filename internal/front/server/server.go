@@ -70,12 +70,16 @@ func runReplica(ctx context.Context, post *spared.Post, company *keys.Company) e
 	defer tracer.Close()
 	if err := replicad.Upgrade(starting, deployment, name, identity); ctx.Err() != nil {
 		return nil
+	} else if err != nil && post.Linger(ctx) {
+		return errors.Join(err, spared.ErrNewPost)
 	} else if err != nil {
 		return err
 	}
 	started, err := replicad.Start(starting, post)
 	if err != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
+	} else if err != nil && post.Linger(ctx) {
+		return errors.Join(err, spared.ErrNewPost)
 	} else if err != nil {
 		return err
 	}

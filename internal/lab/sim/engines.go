@@ -27,10 +27,10 @@ func (r *replicaNode) engine() *engine.Engine {
 func (r *replicaNode) runJob() {
 	finish := func() {
 		r.cell.logged.take(r.job)
-		if r.host != nil {
-			r.cell.noteHolders(r.job)
+		wasFenced := r.job.Engine().Fence() != nil
+		if r.job.Run(); r.host != nil {
+			r.cell.noteHolders(r.job.Holders(), wasFenced && r.job.Engine().Fence() != nil)
 		}
-		r.job.Run()
 		r.cell.decisions.take(r.id, r.job)
 		r.runReadahead()
 		r.job = nil

@@ -41,6 +41,9 @@ func (w *world) finish() {
 			w.demandService(func() string { return w.unfinishedWithout(left) }, left)
 		}
 	}
+	if w.setup.threeHoldersFirst {
+		w.demandThreeHoldersServe()
+	}
 	w.healAll()
 	w.demandRaise()
 	w.demandService(w.unrest, nil)

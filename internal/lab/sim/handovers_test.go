@@ -9,19 +9,35 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 func hasSpares(s setup) bool { return s.spareZones != nil }
 
-func TestFreshSeedsWithSpares(t *testing.T) {
+func restoresWithSpares(s setup) bool { return hasSpares(s) && s.restore }
+
+// sweepAmong plays only the seeds that draw such a setup.
+func sweepAmong(t *testing.T, kind string, count int, load *workload.Workload, wanted func(setup) bool) {
 	t.Parallel()
-	reached := sweepFresh(t, "with spares", *seeds/4, func(seed uint64) Result {
+	reached := sweepFresh(t, kind, count, func(seed uint64) Result {
 		// Each seed has a stretch of its own to look in.
-		for seed *= 1 << 10; !hasSpares(drawSetup(pharmacysim.Workload, seed)); seed++ {
+		for seed *= 1 << 10; !wanted(drawSetup(load, seed)); seed++ {
 		}
-		return Run(pharmacysim.Workload, seed, nil)
+		return Run(load, seed, nil)
 	})
 	t.Logf("they reached:\n%v", reached)
+}
+
+func TestFreshSeedsWithSpares(t *testing.T) {
+	sweepAmong(t, "with spares", *seeds/4, pharmacysim.Workload, hasSpares)
+}
+
+func TestFreshSeedsWithSparesAndRestores(t *testing.T) {
+	sweepAmong(t, "with spares", *seeds/16, pharmacysim.Workload, restoresWithSpares)
+}
+
+func TestFreshSeedsWithSparesAndUpgrades(t *testing.T) {
+	sweepAmong(t, "versions with spares", *seeds/16, twoVersions, func(s setup) bool { return hasSpares(s) && s.upgradeFrom != nil })
 }
 
 func sparedSetup(zones ...string) setup {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,11 @@ type host struct {
 	replicas      [replica.Size + 1]*replicaNode
 	// disk is the id of the name whose disk it has, or zero.
 	disk uint64
+	// leftover is what it has read of that disk, while that is not its own name's. has is its replica's answer to earlier holders.
+	leftover succession.Disk
+	has      []*wire.Point
+	// build is the executable that it has as a spare.
+	build *build
 	// gone says that it is lost for good, unless the cell still needs it when the storm ends.
 	gone bool
 }
@@ -31,7 +37,7 @@ type host struct {
 // addHosts gives the cell's five replicas theirs, and adds the spares'.
 func (c *cell) addHosts(spareZones []string) {
 	for i, zone := range slices.Concat([]string{"z1", "z1", "z2", "z2", "z3"}, spareZones) {
-		h := &host{Machine: succession.Machine{Name: fmt.Sprint(c.name, i+1), Zone: zone}, cell: c}
+		h := &host{Machine: succession.Machine{Name: fmt.Sprint(c.name, i+1), Zone: zone}, cell: c, build: c.w.firstBuild()}
 		if i < replica.Size {
 			r := c.replicas[i]
 			h.idle = &process{w: c.w, name: h.Name + " as a spare", index: r.index, program: h, barred: true}
@@ -74,10 +80,12 @@ func (h *host) mend() {
 
 // boot follows the start of any of its processes.
 func (h *host) boot() {
-	h.known, h.hearsay = h.kept, succession.Hearsay{}
+	h.known, h.hearsay, h.has, h.leftover = h.kept, succession.Hearsay{}, nil, succession.Disk{}
 	if r := h.replica(); r != nil {
+		h.build = r.build
 		r.core.LearnHolders(h.known)
 	}
+	h.cell.w.noteBuild(h.running, h.build)
 	h.running.after(0, func() {
 		if h.takePost() {
 			h.speak()
@@ -86,7 +94,8 @@ func (h *host) boot() {
 }
 
 func (h *host) speak() {
-	c, word := h.cell, h.cell.seating(h.kept).Word(h.Name, h.disk)
+	c, word := h.cell, h.cell.seating(h.kept).Word(h.Name, h.leftover)
+	word.Has, word.Versions = h.has, h.build.Versions()
 	for _, other := range c.hosts {
 		if other != h {
 			send(h.running, other.running, word, func(word *wire.Word) { other.hear(h, word) })
@@ -101,10 +110,13 @@ func (h *host) speak() {
 }
 
 func (h *host) hear(from *host, word *wire.Word) {
-	h.hearsay[from.Name] = word.Holders
-	h.learn(h.hearsay.Believed(h.cell.seating(h.known)))
+	h.hearsay[from.Name] = word
+	h.learn(word.Holders)
 	if r := h.replica(); r != nil {
 		r.core.HearMachine(from.Name, word)
+		h.has = r.core.Has()
+	} else if len(word.Has) > 0 {
+		h.settle()
 	}
 }
 
@@ -140,35 +152,67 @@ func (h *host) takePost() (stays bool) {
 		was.barred, next.barred, h.running, w.processes[was.index] = true, false, next, next
 		defer next.start()
 	}
-	if h.disk != 0 && seating.MayErase(h.Name, h.disk) {
-		h.erase(id)
-	}
+	h.settle()
 	if id != 0 {
 		h.disk, h.replicas[id].disk.holders = id, h.kept
 	}
 	return next == was
 }
 
-// erase is told the name that the machine holds now.
-func (h *host) erase(holds uint64) {
-	c, r := h.cell, h.replicas[h.disk]
-	if holds == 0 && (c.replicas[r.id-1] == r || c.caughtUpAt[r.id] <= r.oustedAt) {
+// settle rids it of a disk that is no longer needed.
+func (h *host) settle() {
+	c, seating := h.cell, h.cell.seating(h.kept)
+	if h.disk == 0 || h.disk == seating.NameOf(h.Name) {
+		return
+	}
+	r := h.replicas[h.disk]
+	if h.leftover.Name == 0 {
+		var err error
+		if h.leftover, err = (replica.Saved{Head: r.disk.head, Entries: r.disk.entries, Checkpoint: r.disk.checkpoint}).Leftover(); err != nil {
+			c.w.fail("%s: %v", h.Name, err)
+		}
+		h.leftover.Name, h.leftover.Diverged = h.disk, errors.Is(r.stopped, replica.ErrDiverged) && r.outlived
+	}
+	switch seating.FateOf(h.Name, h.leftover, h.hearsay) {
+	case succession.Keep:
+		return
+	case succession.Erase:
+		h.checkErasure(r)
+		c.w.reached["returned machine erased its disk"]++
+	case succession.SetAside:
+		c.w.reached["machine set a copy aside"]++
+	}
+	c.w.logf("%s is rid of its disk", h.Name)
+	r.disk, r.marker, r.acted, r.backups, r.replaced, h.disk, h.leftover = blankDisk(), nil, nil, nil, false, 0, succession.Disk{}
+}
+
+// checkErasure goes by the entries that the simulator has seen committed, and by no machine's word.
+func (h *host) checkErasure(r *replicaNode) {
+	c := h.cell
+	last := c.logged.lastOn(r.disk)
+	if last == nil {
+		return
+	}
+	if c.replicas[r.id-1] == r || c.caughtUpAt[r.id] <= r.oustedAt {
 		c.w.fail("%s erased its disk of %s before a successor had caught up", h.Name, c.machines[r.id-1].Name)
 	}
-	c.w.logf("%s erases its disk", h.Name)
-	c.w.reached["returned machine erased its disk"]++
-	r.disk, r.marker, r.acted, r.backups, r.replaced, h.disk = blankDisk(), nil, nil, nil, false, 0
+	if !c.logged.isLive(last) {
+		c.w.fail("%s erased a disk that has a committed entry which the cell lacks", h.Name)
+	}
 }
 
 // replicaOf returns the machine's replica of that name, which has a blank disk if it is new.
 func (h *host) replicaOf(id uint64) *replicaNode {
 	if h.replicas[id] == nil {
-		c, last := h.cell, h.cell.replicas[id-1]
-		r := &replicaNode{cell: c, id: id, host: h, disk: blankDisk(), diskLost: true, build: last.build, oustedAt: -1}
+		c := h.cell
+		r := &replicaNode{cell: c, id: id, host: h, disk: blankDisk(), diskLost: true, build: h.build, oustedAt: -1}
 		r.process = &process{w: c.w, name: fmt.Sprint(c.machines[id-1].Name, " on ", h.Name), index: h.idle.index, program: r, barred: true}
 		r.machine.name, r.machine.boots = uint64(h.idle.index)<<20, uint64(h.idle.index)<<20
 		r.resetUptime()
 		h.replicas[id] = r
+	}
+	if h.running == h.idle {
+		h.replicas[id].build = h.build
 	}
 	return h.replicas[id]
 }
@@ -178,6 +222,30 @@ func (h *host) takeDisk(other *disk) {
 	if h.kept = other.holders; other.head == nil {
 		h.disk = 0
 	}
+}
+
+// takeFolder switches the machine off, and gives it a disk of that name, with the file that is on it. The name is zero for a blank one.
+func (h *host) takeFolder(id uint64, d *disk) {
+	was := h.running
+	if r := h.replica(); r != nil {
+		r.losePower()
+	} else if was.up {
+		was.kill()
+	}
+	for _, r := range h.replicas {
+		if r != nil {
+			r.disk, r.marker, r.acted, r.backups, r.replaced, r.diskLost, r.passedAsCurrent = blankDisk(), nil, nil, nil, false, true, false
+		}
+	}
+	h.disk, h.kept, h.running = id, d.holders, h.idle
+	if id != 0 {
+		h.replicas[id].disk = d
+	}
+	if holds := h.cell.seating(h.kept).NameOf(h.Name); holds != 0 {
+		h.running = h.replicaOf(holds).process
+	}
+	was.barred = true
+	h.running.barred, h.cell.w.processes[was.index] = false, h.running
 }
 
 // replicaAt returns what runs on the machine that has the name by those holders. It is nil if that is a spare.
@@ -231,7 +299,7 @@ func (s *shimNode) hearWord(from *host, word *wire.Word) {
 	if f.hearsay == nil {
 		f.hearsay, f.heardAt = succession.Hearsay{}, map[string]time.Duration{}
 	}
-	f.hearsay[from.Name], f.heardAt[from.Name] = word.Holders, s.w.now
+	f.hearsay[from.Name], f.heardAt[from.Name] = word, s.w.now
 	for name, at := range f.heardAt {
 		if s.w.now-at > wordLife {
 			delete(f.hearsay, name)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A Log is one history of a cell: the entries that an engine was given, from the cell's first.
@@ -72,4 +74,31 @@ func NewDisk() Disk { return Disk{blankDisk()} }
 // Write stores what an engine's Save returned.
 func (d Disk) Write(writes []engine.Write) {
 	d.writeCheckpoint(&replica.CheckpointWrite{Writes: writes})
+}
+
+// lastOn returns the last entry on the disk that is known to have been committed, in whatever history, or nil.
+func (t *logTree) lastOn(d *disk) (last *loggedEntry) {
+	var state wire.EngineState
+	_ = state.UnmarshalVT(d.checkpoint.GetEngine()) // The simulator spoils no checkpoint.
+	chain := state.Lineage.GetChain()
+	if chain != 0 {
+		last = t.byChain[chain]
+	}
+	for _, entry := range d.entries {
+		if entry.GetIndex() > d.checkpoint.GetIndex() && len(entry.Data) > 0 {
+			chain = lineage.NextChain(chain, entry.Data)
+			last = cmp.Or(t.byChain[chain], last)
+		}
+	}
+	return last
+}
+
+// isLive reports whether the entry is in the history that has grown last.
+func (t *logTree) isLive(entry *loggedEntry) bool {
+	for live := t.entries[len(t.entries)-1]; live != nil; live = live.before {
+		if live == entry {
+			return true
+		}
+	}
+	return false
 }

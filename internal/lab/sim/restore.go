@@ -50,6 +50,7 @@ type restoration struct {
 	// pending has those that the restored disks have unfinished, and despite the signs that the operator passed over.
 	pending map[string]bool
 	despite []string
+	lostSeats
 }
 
 // restoreWhole takes the place of finish.
@@ -63,6 +64,7 @@ func (w *world) restoreWhole() {
 	if w.setup.shortLogs && !w.load.Undated {
 		r.cutLogs()
 	}
+	r.loseHandovers()
 	r.makeHistoryToLose()
 	struckUS := w.clock().UnixMicro()
 	seen := r.strike()
@@ -75,6 +77,7 @@ func (w *world) restoreWhole() {
 		w.audit(nil, nil)
 	}
 	r.liftFence()
+	r.recallSuccessors()
 	before := slices.Clone(w.jobs)
 	w.resendAll()
 	if r.lines != nil {
@@ -112,12 +115,16 @@ func (w *world) planRestoration() *restoration {
 		}
 		return ""
 	})
+	seats := c.settleSeats()
 	// The backups catch tasks at every stage.
 	back := w.parkSome()
 	w.placeSome()
 	w.run(w.spread(ms, 500*ms))
-	r := &restoration{cell: c, disks: map[*replicaNode]*disk{}, late: w.chance(0.25)}
+	r := &restoration{cell: c, disks: map[*replicaNode]*disk{}, late: w.chance(0.25), lostSeats: seats}
 	replicas, restored := shuffled(w.random, c.replicas), oneOf(w.random, 3, 4, 5, 5)
+	if seats.handsOver {
+		restored = replica.Size // A survivor would tell the others of the handovers.
+	}
 	r.survivors, r.vouched = replicas[restored:], restored < replica.Size && w.chance(0.5)
 	blankShare := oneOf(w.random, 0, 0, 0.5, 1)
 	for _, node := range replicas[:restored] {
@@ -190,11 +197,13 @@ func (r *restoration) makeHistoryToLose() {
 func (r *restoration) strike() (seen uint64) {
 	c, w := r.cell, r.cell.w
 	w.announce(fault{name: "cell is restored whole"})
+	r.reseat()
 	for _, node := range c.replicas {
 		node.losePower()
 		if old := r.disks[node]; old != nil {
 			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
 			c.inherit(old)
+			r.restoreFolder(node)
 			lacking := func(other *replicaNode) bool {
 				return r.disks[other] != nil && r.disks[other].newest() < old.checkpoint.GetIndex()
 			}
@@ -294,6 +303,7 @@ func (r *restoration) demandFence() {
 		return fenced()
 	})
 	w.reached["cell fenced"]++
+	r.startSpares()
 	w.run(2 * time.Second) // Every request that was under way ends.
 
 	if len(w.forwarded) > forwards {
@@ -316,6 +326,7 @@ func (r *restoration) liftFence() {
 	for _, node := range c.replicas {
 		if node.outlived, node.restoredAhead = false, false; !node.up {
 			node.disk, node.diskLost, node.passedAsCurrent = blankDisk(), true, false
+			r.restoreFolder(node)
 			node.start()
 		}
 	}

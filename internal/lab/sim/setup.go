@@ -66,6 +66,8 @@ type setup struct {
 	// healThreeFirst demands progress of three replicas, while the faults of the
 	// other two go on.
 	healThreeFirst bool
+	// threeHoldersFirst takes its place in a cell with spares.
+	threeHoldersFirst bool
 	// restore ends the run with a cell that is restored whole.
 	restore bool
 	// shortLogs has that cell replay action logs that lack the lost time.

@@ -18,8 +18,8 @@ type upgrade struct {
 	old *build
 	// holdout stays on the old build until the admin gets round to it.
 	holdout *process
-	// hasRunNew has the nodes that have ever started on the new build.
-	hasRunNew map[*process]bool
+	// hasRunNew has the index of each machine that has ever started on the new build.
+	hasRunNew map[int]bool
 }
 
 // drawUpgrade has its own source of chance, so other runs are not changed by it.
@@ -47,18 +47,18 @@ func (w *world) firstBuild() *build {
 		old, versions := w.newBuild(false), w.load.App.Rules.Versions()
 		old.Rules = old.Rules.At(w.setup.upgradeFrom.Rules)
 		old.versions = &wire.Versions{Oldest: versions.Oldest, Newest: w.setup.upgradeFrom}
-		w.upgrade = upgrade{old: old, hasRunNew: map[*process]bool{}}
+		w.upgrade = upgrade{old: old, hasRunNew: map[int]bool{}}
 	}
 	return w.upgrade.old
 }
 
 func (w *world) noteBuild(p *process, b *build) {
 	if w.upgrade.old != nil && b != w.upgrade.old {
-		w.upgrade.hasRunNew[p] = true
+		w.upgrade.hasRunNew[p.index] = true
 	}
 }
 
-// An upgradable is a replica or a shim.
+// An upgradable is a replica, a spare or a shim.
 type upgradable struct {
 	*process
 	build **build
@@ -71,6 +71,11 @@ func (w *world) upgradables(cells ...*cell) (nodes []upgradable) {
 	for _, c := range cells {
 		for _, r := range c.replicas {
 			nodes = append(nodes, upgradable{r.process, &r.build, r.stopCleanly, r.crash})
+		}
+		for _, h := range c.hosts {
+			if h.running == h.idle {
+				nodes = append(nodes, upgradable{h.idle, &h.build, func(end func()) { end() }, h.idle.kill})
+			}
 		}
 	}
 	for _, s := range w.shims() {
@@ -133,7 +138,7 @@ func (w *world) askForRaise(c *cell) {
 
 func (w *world) checkRaiseWasSafe(c *cell) {
 	for _, node := range w.upgradables(c) {
-		if !w.upgrade.hasRunNew[node.process] {
+		if _, isSpare := node.program.(*host); !isSpare && !w.upgrade.hasRunNew[node.index] {
 			w.fail("cell %s was raised, though %s has never had the new version", c.name, node.process)
 		}
 	}

@@ -15,6 +15,8 @@ type Spares struct {
 	Ready []string `json:"spares_ready,omitempty"`
 	// Obstacles says, for each silent name that no spare can take, why not.
 	Obstacles map[string]string `json:"irreplaceable,omitempty"`
+	// Awaited has the silent spares that a replica must hear, since three of the disks are lost.
+	Awaited []string `json:"awaits_spares,omitempty"`
 	// Keeps is the name whose disk a spare has yet to erase.
 	Keeps string `json:"keeps_disk_of,omitempty"`
 	// DiskFull says that a spare has no room to take a name.
@@ -47,10 +49,10 @@ func SpareName(machine config.Node) string {
 
 func readSpares(core *replica.Replica) *Spares {
 	seating := core.Seating()
-	if len(seating.Machines) <= replica.Size {
+	if len(seating.Machines) <= replica.Size && len(seating.Holders.GetList()) == 0 {
 		return nil
 	}
-	spares := &Spares{Machine: seating.Holder(core.ID), Holders: DescribeHolders(seating), Obstacles: map[string]string{}}
+	spares := &Spares{Machine: seating.Holder(core.ID), Holders: DescribeHolders(seating), Obstacles: map[string]string{}, Awaited: core.AwaitedSpares()}
 	for _, spare := range core.Spares() {
 		spares.Ready = append(spares.Ready, spare.Name)
 	}

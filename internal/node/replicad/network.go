@@ -24,7 +24,12 @@ func (n *Node) connect() {
 		})
 		n.dialPeers(dialer, cell)
 	})
-	n.post.PassWords(func(machine string, word *wire.Word) { n.loop.Post(func() { n.core.HearMachine(machine, word) }) })
+	n.post.PassWords(func(machine string, word *wire.Word) {
+		n.loop.Post(func() {
+			n.core.HearMachine(machine, word)
+			n.post.Answer(n.core.Has())
+		})
+	})
 }
 
 // dialPeers dials those with higher ids. The others, and the shims, dial us.

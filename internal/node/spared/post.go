@@ -1,14 +1,20 @@
 package spared
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/succession"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/health"
@@ -24,8 +30,14 @@ import (
 // ErrNewPost asks that the process start again, which leaves nothing in memory from its last post.
 var ErrNewPost = errors.New("the machine has taken a name, or lost one")
 
-// retryGap is how soon a disk that has failed is tried again.
-const retryGap = time.Second
+const (
+	// retryGap is how soon a disk that has failed is tried again.
+	retryGap = time.Second
+	// lingerTime is enough to hear two machines, and to sync what they say.
+	lingerTime = time.Second
+	// idleWordGap is for a cell with no spares, where the word only keeps its connection alive.
+	idleWordGap = time.Second
+)
 
 // A Post is what a machine is for one process: the holder of one name, or a spare.
 type Post struct {
@@ -41,8 +53,13 @@ type Post struct {
 	Term context.Context
 
 	endTerm, close context.CancelFunc
-	// id is that of Name. disk is the id of the name whose disk a spare still has.
-	id, disk uint64
+	// id is that of Name.
+	id uint64
+	// keeping is held to change the folder. disk is what that has of a name which the machine does not hold.
+	keeping sync.Mutex
+	disk    succession.Disk
+	// has is what its replica last answered the earlier holders of its name.
+	has atomic.Pointer[[]*wire.Point]
 	// word says only what is on its disk. So whoever has heard it can hear it again after a power cut.
 	word atomic.Pointer[wire.Word]
 }
@@ -65,7 +82,7 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 	if err := p.findDisk(cell); err != nil {
 		return nil, err
 	}
-	if err := p.settle(cell.Seating()); err != nil {
+	if err := p.settle(cell.Seating(), nil); err != nil {
 		return nil, err
 	}
 
@@ -73,8 +90,11 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 	p.Tracker, p.close = NewTracker(ctx, p.Identity), stop
 	p.machine, p.cell, p.holders = machine, cell.Name, holders
 	p.Term, p.endTerm = context.WithCancel(context.Background())
-	p.Configure(file, file.CellNames())
-	go file.Watch(ctx, func(latest *config.Deployment) { p.Configure(latest, latest.CellNames()) })
+	p.follow(file)
+	go file.Watch(ctx, p.follow)
+	if p.disk.Name != 0 {
+		go p.awaitSuccessor(ctx)
+	}
 	go p.Watch(ctx, func(*config.Deployment) { p.keep(ctx) })
 	return p, nil
 }
@@ -82,57 +102,127 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 // Close stops all that the post does.
 func (p *Post) Close() { p.close() }
 
-// findDisk leaves a replica's own disk to its store, even if that is damaged.
-func (p *Post) findDisk(cell *config.Cell) (err error) {
-	if !cell.HasSpares() {
-		return nil
+// follow goes by a version of the configuration. The first five machines may have swapped names though no spare
+// is left, so it always follows its own cell. It may ask any machine of another, and needs only to know which run.
+func (p *Post) follow(file *config.Deployment) {
+	cells := []string{p.Cell}
+	for _, cell := range file.Cells {
+		if cell.HasSpares() || p.knowsHoldersOf(cell.Name) {
+			cells = append(cells, cell.Name)
+		}
 	}
+	p.Configure(file, cells)
+}
+
+// folder is for the disk of the name with that id.
+func (p *Post) folder(id uint64) store.Options {
+	cell, _ := p.Began.HeldBy(p.Machine.Name)
+	return store.Options{Dir: p.Machine.Data, MarkerDir: p.Began.MarkerDir, Deployment: p.Began.ID, Name: cell.Replicas[id-1].Name, Machine: p.Machine.Name}
+}
+
+// findDisk leaves a replica's own disk to its store, even if that is damaged.
+func (p *Post) findDisk(cell *config.Cell) error {
 	var names []string
 	for _, replica := range cell.Replicas {
 		names = append(names, replica.Name)
 	}
-	if p.disk, err = store.NameOn(p.Machine.Data, p.Began.ID, names); p.id == 0 {
+	id, err := store.NameOn(p.Machine.Data, p.Began.ID, names)
+	switch {
+	case err != nil && p.id == 0:
 		return err
+	case id == 0, id == p.id:
+		return nil
 	}
-	if p.disk == p.id {
-		p.disk = 0
+	if p.disk, err = store.Leftover(p.folder(id)); err != nil {
+		slog.Error("could not read the disk of a name that is now another machine's", "error", err)
 	}
+	p.disk.Name = id
 	return nil
 }
 
 // keep writes the cell's latest holders to the disk, and does what follows from them.
-func (p *Post) keep(ctx context.Context) {
+func (p *Post) keep(ctx context.Context) (keepsDisk bool) {
+	p.keeping.Lock()
+	defer p.keeping.Unlock()
 	for complained := false; p.Term.Err() == nil; complained = true {
-		cell, err := p.Deployment().Cell(p.Cell)
-		if err != nil || succession.Compare(cell.Holders, p.Word().Holders) == 0 {
-			return
-		}
-		seating := cell.Seating()
-		if err = store.WriteHolders(p.Machine.Data, cell.Holders); err == nil && seating.NameOf(p.Machine.Name) != p.id {
-			p.endTerm()
-		} else if err == nil {
-			err = p.settle(seating)
-		}
+		err := p.takeUp()
 		if err == nil || !sleep.For(ctx, retryGap) {
-			return
+			break
 		}
 		if !complained {
 			slog.Error("could not take up the cell's new holders, and will keep trying", "error", err)
 		}
 	}
+	return p.disk.Name != 0
 }
 
-// settle erases a disk that is no longer needed, and gives the machine its word.
-func (p *Post) settle(seating succession.Seating) error {
-	if p.disk != 0 && seating.MayErase(p.Machine.Name, p.disk) {
-		slog.Warn("erasing the disk of a name that is now another machine's", "name", seating.Machines[p.disk-1].Name, "machine", seating.Holder(p.disk))
-		if err := store.Erase(store.Options{Dir: p.Machine.Data, MarkerDir: p.Began.MarkerDir, Deployment: p.Began.ID, Machine: p.Machine.Name}); err != nil {
+// awaitSuccessor looks at its word until the machine has no disk.
+func (p *Post) awaitSuccessor(ctx context.Context) {
+	for sleep.For(ctx, succession.WordGap) && p.keep(ctx) {
+	}
+}
+
+func (p *Post) takeUp() error {
+	cell, err := p.Deployment().Cell(p.Cell)
+	if err != nil {
+		return nil // The file no longer has the cell.
+	}
+	seating, news := cell.Seating(), succession.Compare(cell.Holders, p.Word().Holders)
+	invariant.Assert(news >= 0, "a machine's holders only go forward")
+	if news > 0 {
+		if err := p.write(seating); err != nil {
 			return err
 		}
-		p.disk = 0
 	}
-	p.word.Store(seating.Word(p.Machine.Name, p.disk))
+	if seating.NameOf(p.Machine.Name) != p.id {
+		p.endTerm()
+		return nil
+	}
+	return p.settle(seating, p.heard())
+}
+
+func (p *Post) write(seating succession.Seating) error {
+	err := store.WriteHolders(p.Machine.Data, seating.Holders)
+	disk := cmp.Or(p.disk.Name, p.id)
+	if !errors.Is(err, syscall.ENOSPC) || disk == 0 || disk == seating.NameOf(p.Machine.Name) {
+		return err
+	}
+	if err := store.MakeRoom(p.folder(disk)); err != nil {
+		return err
+	}
+	return store.WriteHolders(p.Machine.Data, seating.Holders)
+}
+
+// settle rids the folder of a disk that is no longer needed, and gives the machine its word.
+func (p *Post) settle(seating succession.Seating, heard succession.Hearsay) error {
+	if fate := seating.FateOf(p.Machine.Name, p.disk, heard); fate != succession.Keep {
+		doing, do := "erasing", store.Erase
+		if fate == succession.SetAside {
+			doing, do = "setting aside", store.SetAside
+		}
+		folder := p.folder(p.disk.Name)
+		slog.Warn(doing+" the disk of a name that is now another machine's", "name", folder.Name, "machine", seating.Holder(p.disk.Name))
+		if err := do(folder); err != nil {
+			return err
+		}
+		p.disk = succession.Disk{}
+	}
+	word := seating.Word(p.Machine.Name, p.disk)
+	word.Versions = p.Began.App.Rules.Versions()
+	p.word.Store(word)
 	return nil
+}
+
+// Linger gives a machine whose replica can't start the time to hear that it has lost its name, and reports whether it has.
+func (p *Post) Linger(ctx context.Context) bool {
+	if cell, _ := p.File.HeldBy(p.Machine.Name); cell.HasSpares() {
+		select {
+		case <-p.Term.Done():
+		case <-ctx.Done():
+		case <-time.After(lingerTime):
+		}
+	}
+	return p.Term.Err() != nil
 }
 
 // Word returns what the machine says of itself. It must not be changed.
@@ -147,16 +237,27 @@ func (p *Post) Tell(conn *transport.Conn) {
 		defer hangUp()
 		_ = conn.Receive(&wire.Word{})
 	}()
-	for conn.Send(p.wordToTell()); sleep.For(ctx, succession.WordGap); {
+	for conn.Send(p.wordToTell()); sleep.For(ctx, p.wordGap()); {
 		conn.Send(p.wordToTell())
 	}
 }
 
+func (p *Post) wordGap() time.Duration {
+	if cell, err := p.Deployment().Cell(p.Cell); err == nil && !cell.HasSpares() {
+		return idleWordGap
+	}
+	return succession.WordGap
+}
+
+// Answer has its word say which of the entries that it was asked about its replica has.
+func (p *Post) Answer(has []*wire.Point) { p.has.Store(&has) }
+
 // wordToTell makes no offer from a full disk, which would keep a name from a spare that could catch up.
 func (p *Post) wordToTell() *wire.Word {
-	word := p.Word()
-	if word.Offers && p.isFull() {
-		return &wire.Word{Holders: word.Holders, Only: word.Only}
+	word := proto.CloneOf(p.Word())
+	word.Offers = word.Offers && !p.isFull()
+	if has := p.has.Load(); has != nil {
+		word.Has = *has
 	}
 	return word
 }

@@ -1,11 +1,11 @@
 // Package spared is the shell around package succession. A Tracker follows each name of a cell to the
 // machine that holds it, and a Post is one such machine's own part: its word, and what it keeps on disk.
-// For a cell with no spares neither dials, nor writes a file.
 package spared
 
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,7 +56,7 @@ func (t *Tracker) Configure(file *config.Deployment, cells []string) {
 	for _, cell := range file.Cells {
 		for _, machine := range cell.Machines() {
 			s := speaker{cell.Name, machine.Name, machine.Peer}
-			if !cell.HasSpares() || machine.Name == t.machine || !slices.Contains(cells, cell.Name) {
+			if machine.Name == t.machine || !slices.Contains(cells, cell.Name) {
 				continue
 			}
 			if listening[s] = t.listening[s]; listening[s] == nil {
@@ -132,13 +132,25 @@ func (t *Tracker) takeWord(name string, conn *transport.Conn, word *wire.Word) (
 	if t.hearsay[name] == nil {
 		t.hearsay[name] = succession.Hearsay{}
 	}
-	hearsay := t.hearsay[name]
-	if hearsay[conn.Name] = word.Holders; name == t.cell {
-		t.adopt(name, hearsay.Believed(cell.Seating()))
+	if t.hearsay[name][conn.Name] = word; name == t.cell {
+		t.adopt(name, succession.Later(cell.Holders, word.Holders))
 	} else {
-		t.adopt(name, hearsay.Attested(cell.Holders))
+		t.adopt(name, t.hearsay[name].Attested(cell.Holders))
 	}
 	return true
+}
+
+func (t *Tracker) knowsHoldersOf(cell string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.holders[cell] != nil
+}
+
+// heard returns the words of the machines of its own cell.
+func (t *Tracker) heard() succession.Hearsay {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.hearsay[t.cell])
 }
 
 func (t *Tracker) adopt(name string, holders *wire.Holders) {

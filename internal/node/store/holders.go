@@ -4,13 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -44,37 +40,12 @@ func WriteHolders(dir string, holders *wire.Holders) error {
 	return durable.Replace(filepath.Join(dir, holdersFile), bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)))
 }
 
-// NameOn returns the id of the one of those names whose disk the folder has, or zero if it has no disk.
-func NameOn(dir, deployment string, names []string) (id uint64, err error) {
-	for i, name := range names {
-		s := &Store{Options: Options{Dir: dir, Deployment: deployment, Name: name}}
-		if _, err = s.readLabelOrMirror(); err == nil {
-			return uint64(i + 1), nil
-		} else if errors.Is(err, fs.ErrNotExist) && !s.exists(logFolder) {
-			return 0, nil
-		}
+// MakeRoom deletes what a machine that is losing its name can do without: the copies of its executables, and
+// the second copy of a sound label. On a full disk it could otherwise never note the holders that let it erase the rest.
+func MakeRoom(options Options) error {
+	s := &Store{Options: options}
+	if _, err := s.readLabel(labelFile); err != nil {
+		return s.remove(buildsFolder)
 	}
-	return 0, fmt.Errorf("%s has a disk that is of none of its cell's replicas: %w", dir, err)
-}
-
-// Erase deletes a disk that is not open. The marker goes first and the label last, so that one
-// which is half erased never passes for current, nor for empty.
-func Erase(options Options) error {
-	lock, err := durable.Lock(options.Dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	marker := filepath.Join(options.MarkerDir, options.markerName())
-	files, err := os.ReadDir(options.Dir)
-	if err := errors.Join(err, (&bootFile{path: marker}).remove(), (&bootFile{path: marker + actedSuffix}).remove()); err != nil {
-		return err
-	}
-	var names []string
-	for _, file := range files {
-		if !slices.Contains(besideDisk, file.Name()) && file.Name() != labelFile {
-			names = append(names, file.Name())
-		}
-	}
-	return (&Store{Options: options}).remove(append(names, labelFile)...)
+	return s.remove(buildsFolder, labelMirror)
 }

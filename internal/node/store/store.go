@@ -5,7 +5,7 @@
 //	state/  the latest checkpoint, with the records and stored values under it
 //	acted   how far the replica had acted, if it was stuck there
 //	charter the right to found the cell, until the first write of the log
-//	holders which machine holds each name of the cell, once one has been handed over
+//	holders which machine holds each name of the cell, once one has been handed over, or stamped
 //	builds/ copies of the last few executables that have run on it
 //	upgrade/ the next log and state, while a disk of an earlier format is converted
 //
@@ -163,6 +163,9 @@ func (s *Store) load() (saved replica.Saved, err error) {
 		return saved, blame(err)
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
+	if saved.MarkerIsOutdated() {
+		saved.Marker = nil
+	}
 	saved.Acted = s.readActed()
 	if saved.Charter, err = s.readCharter(); err != nil {
 		return saved, err

@@ -31,7 +31,7 @@ var (
 	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
 	// Tokens connections are between cells, and carry one question about which tokens are revoked.
 	Tokens = Protocol(fmt.Sprintf("unidose-tokens/%d", wire.Version))
-	// Words connections last, and carry what a machine of a cell with spares says of itself.
+	// Words connections last, and carry what a machine of a cell says of itself.
 	Words = Protocol(fmt.Sprintf("unidose-words/%d", wire.Version))
 	// Upgrade connections are between peers, and carry one wire.Upgraded.
 	Upgrade = Protocol(fmt.Sprintf("unidose-upgrade/%d", wire.Version))

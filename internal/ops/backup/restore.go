@@ -171,10 +171,8 @@ func (r Restore) fill(ctx context.Context, cell lostCell, m *Manifest) error {
 	}
 	holders := spared.Restored(*cell.Cell)
 	for _, disk := range cell.disks {
-		if cell.HasSpares() {
-			if err := store.WriteHolders(disk.Dir, holders); err != nil {
-				return err
-			}
+		if err := store.WriteHolders(disk.Dir, holders); err != nil {
+			return err
 		}
 		r.Say("cell %s: filled %s", cell.Name, disk.Dir)
 	}

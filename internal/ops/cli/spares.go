@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/succession"
@@ -19,16 +20,21 @@ var obstacles = map[string]string{
 
 // printSpares says where each name has gone, how each spare is, and what keeps a cell from healing.
 func (p *Program) printSpares(w io.Writer, d *config.Deployment, machines []survey.Report) {
+	versions := survey.VersionsIn(d, survey.Holders(machines))
 	for _, cell := range d.Cells {
-		if !cell.HasSpares() {
+		reports := slices.DeleteFunc(slices.Clone(machines), func(r survey.Report) bool { return r.Node.Cell != cell.Name })
+		if !slices.ContainsFunc(reports, func(r survey.Report) bool { return r.Holds != r.Node.Name }) {
 			continue
 		}
 		fmt.Fprintln(w)
-		reports := slices.DeleteFunc(slices.Clone(machines), func(r survey.Report) bool { return r.Node.Cell != cell.Name })
 		for _, r := range reports {
 			if r.Holds != r.Node.Name {
-				fmt.Fprintf(w, "The machine %s, in zone %s, %s.\n", r.Node.Name, r.Node.Zone, describeMachine(r))
+				fmt.Fprintf(w, "The machine %s, in zone %s, %s.\n", r.Node.Name, r.Node.Zone, describeMachine(r, versions))
 			}
+		}
+		if i := slices.IndexFunc(reports, func(r survey.Report) bool { return r.Spares != nil && r.Spares.Awaited != nil }); i >= 0 {
+			fmt.Fprintf(w, "Cell %s has lost three disks, and waits to hear whether its names have gone to %s. Start those, on empty folders if theirs are lost, or remove them from the file.\n",
+				cell.Name, strings.Join(reports[i].Spares.Awaited, " or "))
 		}
 		i := slices.IndexFunc(reports, func(r survey.Report) bool { return r.Holds != "" && r.Status.Role == replica.Leader && r.Spares != nil })
 		if i < 0 {
@@ -41,7 +47,7 @@ func (p *Program) printSpares(w io.Writer, d *config.Deployment, machines []surv
 	}
 }
 
-func describeMachine(r survey.Report) string {
+func describeMachine(r survey.Report, versions *survey.Versions) string {
 	switch {
 	case r.Holds != "":
 		return fmt.Sprintf("holds the name %s at %s", r.Holds, r.Node.URL)
@@ -49,10 +55,12 @@ func describeMachine(r survey.Report) string {
 		return "holds no name and is " + unreachable
 	case r.Spares == nil || r.Status.Role != string(config.RoleSpare):
 		return "has yet to hear that it holds no name"
+	case versions.Lacks(r.Node):
+		return "is a spare, but takes no name until you start it on a build that has its cell's version"
 	case r.Spares.DiskFull:
 		return "is a spare, but takes no name until you make room on its disk"
 	case r.Spares.Keeps != "":
-		return fmt.Sprintf("is a spare, and keeps its disk of %s until a successor has caught up, or you empty its folder", r.Spares.Keeps)
+		return fmt.Sprintf("is a spare, and keeps its disk of %s until a successor has all that is on it, or you empty its folder", r.Spares.Keeps)
 	}
 	return "is a spare"
 }

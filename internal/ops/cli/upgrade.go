@@ -32,7 +32,7 @@ func (p *Program) newUpgradeCommand() *cobra.Command {
 		Use:   "upgrade DIR (--why TEXT | --check)",
 		Short: "Raise the cells to the newest version that all of their nodes have",
 		Long: `A new build behaves as the old one until this is run, and can be rolled back until
-then. Run it once every replica and shim runs the new build. It can't be undone.
+then. Run it once every replica, spare and shim runs the new build. It can't be undone.
 
 New {task}s then get the new rules, and those under way end by the rules that they
 began with. No node is restarted, and no {task} fails.

@@ -54,13 +54,11 @@ func Holders(reports []Report) []Report {
 }
 
 // Seated returns the deployment with each name at the machine that holds it, by the latest that the machines say or
-// that their data folders here have. It asks nobody about a cell that has no spares.
+// that their data folders here have.
 func Seated(ctx context.Context, d *config.Deployment, c *onceclient.Client) *config.Deployment {
-	cells := slices.DeleteFunc(slices.Clone(d.Cells), func(cell config.Cell) bool { return !cell.HasSpares() })
-	machines := (&config.Deployment{Cells: cells}).Nodes("")
-	reports := askEach(ctx, machines, func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) })
+	reports := askEach(ctx, d.Nodes(""), func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) })
 	latest := map[string]*wire.Holders{}
-	for _, cell := range cells {
+	for _, cell := range d.Cells {
 		latest[cell.Name] = spared.SeatedOnDisk(cell).Holders
 		if said := latestHolders(reports, cell.Name); said != nil {
 			holders := &wire.Holders{RestoredMs: said.RestoredMS, Version: said.Version}

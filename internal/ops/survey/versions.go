@@ -22,7 +22,7 @@ type Versions struct {
 	names, silent, awaited []string
 }
 
-// VersionsIn goes by the replicas' reports, which speak for their shims too.
+// VersionsIn goes by the replicas' reports, which speak for their shims and spares too.
 func VersionsIn(d *config.Deployment, reports []Report) *Versions {
 	v := &Versions{Cells: map[string]*wire.CellVersion{}, nodes: map[string]*wire.CellVersion{}}
 	for _, r := range reports {
@@ -33,6 +33,9 @@ func VersionsIn(d *config.Deployment, reports []Report) *Versions {
 		v.Cells[r.Node.Cell] = v.Cells[r.Node.Cell].Join(OnWire(said.Cell))
 		v.add(r.Node.Name, said.Own)
 		for name, versions := range said.Shims {
+			v.add(name, versions)
+		}
+		for name, versions := range said.Spares {
 			v.add(name, versions)
 		}
 		if system := said.AwaitedSystem; system != "" && r.Status.Role == "leader" && !slices.Contains(v.awaited, system) {
@@ -70,6 +73,11 @@ func (v *Versions) Reached(version *wire.CellVersion) bool {
 		}
 	}
 	return true
+}
+
+// Lacks reports whether the node is known to run a build that is older than its cell's version.
+func (v *Versions) Lacks(node config.Node) bool {
+	return v.nodes[node.Name] != nil && !v.nodes[node.Name].Covers(v.Cells[node.Cell])
 }
 
 // Obstacles says what keeps the cells from being raised to that version, or returns "".

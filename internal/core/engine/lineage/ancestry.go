@@ -32,8 +32,8 @@ func (l *Lineage) Ancestry() Ancestry {
 // Hash returns that of the whole log.
 func (a Ancestry) Hash() uint32 { return a.hashAt(a.Index) }
 
-// has reports whether the entry is one of this history's.
-func (a Ancestry) has(stretch, index uint64, hash uint32) bool {
+// Has reports whether the entry is one of this history's.
+func (a Ancestry) Has(stretch, index uint64, hash uint32) bool {
 	switch stretch {
 	case 0:
 		return true // The entries before the first nonce hold nothing.
@@ -49,7 +49,7 @@ func (a Ancestry) Contradicts(stretch, index uint64, hash uint32) bool {
 	if index > a.Index && (stretch == a.Stretch || a.ends[stretch] == 0) {
 		return false
 	}
-	return !a.has(stretch, index, hash)
+	return !a.Has(stretch, index, hash)
 }
 
 // hashAt returns that of the log up to an entry which has been applied, or zero if it is not kept.

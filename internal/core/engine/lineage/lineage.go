@@ -87,7 +87,7 @@ const (
 // FateOf judges a point that a witness remembers.
 func (l *Lineage) FateOf(point *wire.Point) Fate {
 	switch {
-	case l.Ancestry().has(point.Stretch, point.Index, point.Hash):
+	case l.Ancestry().Has(point.Stretch, point.Index, point.Hash):
 		return Kept
 	case point.Index <= l.getIndex(keyOf(writtenOffPrefix, point.Stretch)):
 		return WrittenOff

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"larchfield.example/unidose/internal/core/engine/lineage"
+	"larchfield.example/unidose/internal/core/succession"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Leftover says how far the disk had got, for a machine that no longer runs it. It needs no engine, so any build can tell.
+func (s Saved) Leftover() (succession.Disk, error) {
+	var state wire.EngineState
+	if err := state.UnmarshalVT(s.Checkpoint.GetEngine()); err != nil {
+		return succession.Disk{}, fmt.Errorf("%w: its checkpoint: %w", ErrUndecodable, err)
+	}
+	stretch, index, chain := state.Lineage.GetStretch(), state.Lineage.GetIndex(), state.Lineage.GetChain()
+	point := func() *wire.Point { return &wire.Point{Stretch: stretch, Index: index, Hash: lineage.HashOf(chain)} }
+	disk := succession.Disk{Saved: point(), RestoredMS: s.Checkpoint.GetHolders().GetRestoredMs()}
+	for _, entry := range s.Entries {
+		if entry.GetIndex() > s.Checkpoint.GetIndex() && len(entry.Data) > 0 {
+			stretch = cmp.Or(wire.HeaderOf(entry.Data).Stretch, stretch)
+			index, chain = index+1, lineage.NextChain(chain, entry.Data)
+		}
+	}
+	if disk.Last = point(); s.Checkpoint == nil {
+		disk.Saved = disk.Last // Every cell has the empty history, so that would prove nothing.
+	}
+	return disk, nil
+}
