@@ -17,15 +17,22 @@ func (s Saved) Leftover() (succession.Disk, error) {
 	}
 	stretch, index, chain := state.Lineage.GetStretch(), state.Lineage.GetIndex(), state.Lineage.GetChain()
 	point := func() *wire.Point { return &wire.Point{Stretch: stretch, Index: index, Hash: lineage.HashOf(chain)} }
-	disk := succession.Disk{Saved: point(), RestoredMS: s.Checkpoint.GetHolders().GetRestoredMs()}
+	disk := succession.Disk{Committed: point(), RestoredMS: s.Checkpoint.GetHolders().GetRestoredMs()}
+	// No head says how far the log is committed, but each tick names an entry that its leader had applied.
+	var applied uint64
 	for _, entry := range s.Entries {
-		if entry.GetIndex() > s.Checkpoint.GetIndex() && len(entry.Data) > 0 {
-			stretch = cmp.Or(wire.HeaderOf(entry.Data).Stretch, stretch)
-			index, chain = index+1, lineage.NextChain(chain, entry.Data)
+		applied = max(applied, wire.HeaderOf(entry.Data).Decided.GetIndex())
+	}
+	for _, entry := range s.Entries {
+		if entry.GetIndex() <= s.Checkpoint.GetIndex() || len(entry.Data) == 0 {
+			continue
+		}
+		stretch = cmp.Or(wire.HeaderOf(entry.Data).Stretch, stretch)
+		index, chain = index+1, lineage.NextChain(chain, entry.Data)
+		if entry.GetIndex() <= applied {
+			disk.Committed = point()
 		}
 	}
-	if disk.Last = point(); s.Checkpoint == nil {
-		disk.Saved = disk.Last // Every cell has the empty history, so that would prove nothing.
-	}
+	disk.Last = point()
 	return disk, nil
 }

@@ -14,9 +14,9 @@ import (
 type Disk struct {
 	// Name is the id of the name.
 	Name uint64
-	// Saved is the entry of its checkpoint, which was committed, and Last the end of its log, which may not have been.
+	// Committed is the last of its entries that it shows to be so, and Last the end of its log.
 	// They are nil if the disk could not be read.
-	Saved, Last *wire.Point
+	Committed, Last *wire.Point
 	// RestoredMS is the stamp of the holders in its checkpoint.
 	RestoredMS int64
 	// Damaged says that it never can be read.
@@ -63,11 +63,11 @@ func (s Seating) FateOf(machine string, disk Disk, heard Hearsay) Fate {
 	return Keep
 }
 
-// asks returns the entry that a successor must have. A cell that has the disk's checkpoint, and has forgotten
-// nothing, has all of the disk's later entries that were committed. After a stamp, it may lack any of them.
+// asks returns the entry that a successor must have. The disk's last entries may rightly be missing, since they may never
+// have been committed. But a stamp shows that the cell has forgotten something since, so it must then have them all.
 func (s Seating) asks(disk Disk) *wire.Point {
 	if disk.RestoredMS == s.Holders.GetRestoredMs() {
-		return disk.Saved
+		return disk.Committed
 	}
 	return disk.Last
 }

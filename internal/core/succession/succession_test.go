@@ -109,7 +109,7 @@ func TestAnOfferUnderOtherHoldersIsNone(t *testing.T) {
 
 func TestWhatBecomesOfADisk(t *testing.T) {
 	saved, last := &wire.Point{Stretch: 7, Index: 10}, &wire.Point{Stretch: 7, Index: 12}
-	disk := Disk{Name: 1, Saved: saved, Last: last}
+	disk := Disk{Name: 1, Committed: saved, Last: last}
 	pending := handed(nil, 1, "s2", false)
 	done := handed(pending, 1, "s2", true)
 	stamped, restored := Stamped(done, 9, &wire.Point{AtMs: 5}), &wire.Holders{RestoredMs: 1}
@@ -132,7 +132,7 @@ func TestWhatBecomesOfADisk(t *testing.T) {
 		"and the successor has its end": {"a1", stamped, disk, says("s2", stamped, last), Erase},
 		"the name was restored":         {"s2", restored, disk, says("a1", restored, saved, last), Keep},
 		"the holder's own":              {"s2", done, disk, says("s2", done, saved), Keep},
-		"diverged":                      {"a1", done, Disk{Name: 1, Saved: saved, Last: last, Diverged: true}, says("s2", done, saved), Keep},
+		"diverged":                      {"a1", done, Disk{Name: 1, Committed: saved, Last: last, Diverged: true}, says("s2", done, saved), Keep},
 		"unread":                        {"a1", done, Disk{Name: 1}, says("s2", done, nil), Keep},
 		"damaged":                       {"a1", done, Disk{Name: 1, Damaged: true}, nil, SetAside},
 		"with no entry":                 {"a1", pending, Disk{Name: 1, Last: &wire.Point{}}, nil, Erase},

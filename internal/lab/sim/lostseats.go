@@ -94,15 +94,13 @@ func (r *restoration) restoreFolder(node *replicaNode) {
 	}
 }
 
-// startSpares is for a cell that is fenced.
+// startSpares is for a cell that has just been restored.
 func (r *restoration) startSpares() {
-	if r.handsOver || r.spares == nil {
-		return
-	}
 	for _, h := range r.spares {
-		h.running.start()
+		if !r.handsOver {
+			h.running.start()
+		}
 	}
-	r.cell.w.run(2 * r.cell.w.setup.replaceAfter)
 }
 
 // recallSuccessors is for a cell whose fence has been lifted.

@@ -127,6 +127,9 @@ func (w *world) planRestoration() *restoration {
 	}
 	r.survivors, r.vouched = replicas[restored:], restored < replica.Size && w.chance(0.5)
 	blankShare := oneOf(w.random, 0, 0, 0.5, 1)
+	if seats.handsOver {
+		blankShare = 0 // Three blank disks would wait for the spares.
+	}
 	for _, node := range replicas[:restored] {
 		if r.disks[node] = node.disk.clone(); !r.vouched && w.chance(blankShare) {
 			r.disks[node] = blankDisk()
@@ -247,6 +250,7 @@ func (r *restoration) strike() (seen uint64) {
 			node.do(func() { _ = node.core.Vouch(replica.Word{}) }) // A refusal shows as a cell that is never fenced.
 		}
 	}
+	r.startSpares()
 	return seen
 }
 
@@ -303,7 +307,6 @@ func (r *restoration) demandFence() {
 		return fenced()
 	})
 	w.reached["cell fenced"]++
-	r.startSpares()
 	w.run(2 * time.Second) // Every request that was under way ends.
 
 	if len(w.forwarded) > forwards {
