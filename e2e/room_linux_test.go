@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -113,4 +114,31 @@ func TestASpareIsNotReadyWhileItsDiskIsFull(t *testing.T) {
 	c.awaitStatus("a-spare1, in zone spare1, is a spare, but takes no name until you make room")
 	must(t, os.Remove(clutter))
 	awaitReady("a-spare1", "a-spare2")
+}
+
+func TestAMachineWhoseDiskIsFullBecomesAnEmptySpare(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("it mounts file systems: ", err)
+	}
+	// Its disk is a copy on a volume that has no block left, and that lasts for as long as its process.
+	var copies string
+	onFullDisk := func(node config.Node) []string {
+		if node.Name != "a3" || copies == "" {
+			return node.Command
+		}
+		const fill = `mount -t tmpfs -o size=512m,mode=700 tmpfs "$0" && cp -a "$1"/. "$0" && mkdir "$0/lost+found" && { cat /dev/zero >"$0/lost+found/clutter"; shift; exec "$@"; }`
+		return append([]string{"unshare", "--mount", "sh", "-c", fill, node.Data, filepath.Join(copies, "a3")}, node.Command...)
+	}
+	c := startCellWith(t, cluster.Options{Command: onFullDisk}, 1, slackTiming, replacingSoon)
+	c.caller.place("a3", newOrder("before", "ann", "d0005", 1))
+	c.kill("a3")
+	c.awaitHolders(5)
+	copies = c.copyDisks("a3")
+	c.restart("a3")
+	eventually(t, func() error {
+		if ready := c.running()["a1"].Ready; !slices.Equal(ready, []string{"a3"}) || c.running()["a3"].Keeps != "" {
+			return fmt.Errorf("a3 is %+v", c.running()["a3"])
+		}
+		return nil
+	})
 }

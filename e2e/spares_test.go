@@ -16,10 +16,11 @@ import (
 
 const replaceAfter = 3 * time.Second
 
+func replacingSoon(d *config.Deployment) { d.Timing.ReplaceAfter.Duration = replaceAfter }
+
 func startSparedCell(t *testing.T, spares int, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
-	soon := func(d *config.Deployment) { d.Timing.ReplaceAfter.Duration = replaceAfter }
-	return startCellWithSpares(t, spares, append([]func(*config.Deployment){slackTiming, soon}, edits...)...)
+	return startCellWithSpares(t, spares, append([]func(*config.Deployment){slackTiming, replacingSoon}, edits...)...)
 }
 
 type machineStatus struct {

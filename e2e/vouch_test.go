@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -123,4 +124,25 @@ func TestALoneReplicaHoldsAVouchUntilItsPeersCanSpeakForTheToken(t *testing.T) {
 	c.restart("a2", "a3")
 	c.vouch("a2", "a3")
 	c.awaitServing()
+}
+
+// A host is a folder of markers here. The disk's first host is drained, and not rebooted.
+func TestADiskThatReturnsToAnEarlierHostCanBeVouchedFor(t *testing.T) {
+	c := startCell(t)
+	traffic := c.play()
+	marker := filepath.Join(c.deployment.MarkerDir, c.deployment.ID+"-a5")
+	c.kill("a5")
+	onFirstHost, err := os.ReadFile(marker)
+	must(t, err)
+	must(t, os.Remove(marker))
+	c.restart("a5")
+	eventually(t, func() error { _, err := os.Stat(marker); return err })
+
+	c.kill("a1", "a2", "a5")
+	must(t, os.WriteFile(marker, onFirstHost, 0o600))
+	c.restart("a5")
+	c.vouch("a5")
+	traffic.awaitAcknowledged()
+	traffic.finish()
+	c.auditAllAcknowledged()
 }

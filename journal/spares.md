@@ -1,5 +1,7 @@
 # Spares
 
+[Holders](holders.md) has since replaced what this says of who is believed, and of erasing.
+
 ## The problem
 
 A lost zone took 17 steps on six hosts, and the authority's key, to heal. Until then one more fault stopped the cell.

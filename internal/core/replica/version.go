@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -58,8 +59,9 @@ func (r *Replica) commonVersion() *wire.CellVersion {
 		}
 	}
 	// A silent spare may be lost for good, so it holds nothing back. It gets no name if it returns on an older build.
-	for _, versions := range r.vigil.Builds(r.Machines) {
-		common = common.Meet(versions.GetNewest())
+	builds := r.vigil.Builds(r.Machines)
+	for _, spare := range slices.Sorted(maps.Keys(builds)) {
+		common = common.Meet(builds[spare].GetNewest())
 	}
 	common.Rules, _ = r.newestServed(common.Rules)
 	return common

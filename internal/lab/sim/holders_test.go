@@ -162,3 +162,13 @@ func TestASpareOnAnOlderBuildHoldsBackTheRaiseOrGetsNoName(t *testing.T) {
 		s.awaitHandover(lost)
 	})
 }
+
+func TestALongElectionDoesNotDelayTheSpare(t *testing.T) {
+	setup := sparedSetup("z4")
+	setup.election, setup.silence, setup.call, setup.replaceAfter = 16*time.Second, 16*time.Second, 16*time.Second, 15*time.Second
+	play(t, setup, func(s scene) {
+		s.cell.leaderFirst()[1].crash()
+		s.wait(setup.replaceAfter + 5*time.Second)
+		s.expect(s.cell.holders != nil, "no spare has the name")
+	})
+}

@@ -34,6 +34,10 @@ func (s *search) checkPending() error {
 			lines = lives[len(lives)-1]
 		}
 		s.checkPendingTask(pending[hash], lines)
+		// The task goes on from the calls that the cell knows of, whether or not a log has those.
+		if unlogged := s.unlogged[hash]; unlogged != nil {
+			s.checkPendingTask(pending[hash], slices.Concat(lines, unlogged))
+		}
 	}
 	return nil
 }

@@ -34,6 +34,19 @@ func TestAPendingOrderIsNeitherFailedNorCalledAgainByALogThatMayBeStale(t *testi
 	}
 }
 
+func TestAPendingBillNeedsAWordThoughOnlyTheCellKnowsOfTheRelease(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	w.Offer(w.Order("owing", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	stale := w.newReplay().Logs
+	w.answer("cabinet", et.Released)
+	backup := w.Backup()
+	w.finish()
+	w.restore(backup)
+	w.wantSign("billing:pending", all(unvouched, func(r *recovery.Replay) { r.Logs = stale }))
+}
+
 func TestAPendingOrderIsNotFailedByABlankSparesLog(t *testing.T) {
 	w := newWard(t)
 	w.Offer(w.Order("pending", "bob", "saline"))

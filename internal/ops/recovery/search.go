@@ -56,6 +56,8 @@ type search struct {
 	// These are sets of tasks, by HashOfTask. A person has said that a task of onWord made a call
 	// which the log lacks.
 	unfinished, onWord, wanted map[uint64]bool
+	// unlogged has, by HashOfTask, the calls that the cell knows to have been performed and that the logs lack.
+	unlogged map[uint64][]outside.Action
 	// old has the forgotten tasks that acted before the logs are said to be whole. The position of
 	// one that has been in a move does not show whether it is forgotten, so each of those is here.
 	old map[uint64]bool
@@ -111,6 +113,7 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 	s := &search{
 		Replay: r, scope: covered, unread: map[string]bool{}, restsOnHorizon: len(r.Without) > 0, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
 		owned: map[string]bool{}, hasLeft: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
+		unlogged:   map[uint64][]outside.Action{},
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
@@ -351,7 +354,8 @@ func (s *search) searchLog(ctx context.Context, system string, found surveyedLog
 		s.onWord[taskOf(attempt.Call)] = true
 	}
 	for _, attempt := range s.cell.Lacking {
-		label := wire.Label(system, attempt.Instance)
+		label, task := wire.Label(system, attempt.Instance), taskOf(attempt.Call)
+		s.unlogged[task] = append(s.unlogged[task], outside.Action{Call: attempt.Call})
 		s.suspectLack([]string{label}, attempt.Call, "the cell knows that it was performed, and the log of %s lacks it", label)
 	}
 	s.checkSightings(system, found)

@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// empty kills the nodes, and loses their disks.
+func (c *cell) empty(names ...string) {
+	c.t.Helper()
+	c.kill(names...)
+	for _, name := range names {
+		must(c.t, os.RemoveAll(c.member(name).Data))
+	}
+}
+
+func (c *cell) wantHolder(name, machine string, among int) {
+	c.t.Helper()
+	if holders := c.awaitHolders(among); holders[name] != machine {
+		c.t.Fatalf("the holders are %v, and %s should have %s", holders, machine, name)
+	}
+}
+
+func TestTwoSparesAreBelievedAndTheMachinesThatTheyReplacedDoNotDeposeThem(t *testing.T) {
+	c := startSparedCell(t, 2, func(d *config.Deployment) { d.Cells[0].Spares[0].Zone, d.Cells[0].Spares[1].Zone = "z1", "z2" })
+	c.kill("a5") // The zones let neither spare take this name.
+	c.empty("a1")
+	c.awaitHolders(4)
+	c.empty("a3")
+	c.awaitHolders(4)
+	before := newOrder("before", "ann", "d0005", 1)
+	c.caller.place("a4", before)
+
+	c.empty("a2", "a4")
+	c.restart("a5")
+	c.awaitHolders(3)
+	c.kill("a5")
+	c.restart("a1", "a2", "a3", "a4", "a5")
+	c.wantHolder("a1", "a-spare1", 5)
+	c.awaitSpares("a1", "a3")
+	wantAnswer(t, c.caller.put("a5", before), http.StatusOK, "dispensed")
+	c.wantEachPerformedOnce()
+}
+
+func TestAMachineOfTheLostTimeMovesNoNameAndKeepsItsDisk(t *testing.T) {
+	c := startSparedCell(t, 1)
+	c.caller.place("a1", newOrder("kept", "ann", "d0005", 1))
+	c.kill("a-spare1")
+	c.kill(replicas...)
+	old := c.copyDisks(replicas...)
+	c.restart("a2", "a3", "a4", "a5", "a-spare1")
+	c.wantHolder("a1", "a-spare1", 5)
+	c.caller.place("a-spare1", newOrder("lost", "bob", "d0005", 1))
+
+	c.kill("a-spare1", "a2", "a3", "a4", "a5")
+	must(t, os.RemoveAll(c.deployment.MarkerDir))
+	c.putBackDisks(old, replicas...)
+	c.restart(replicas...)
+	c.awaitStatus("is fenced")
+	if output, err := c.unfence(); err != nil {
+		t.Fatal(output)
+	}
+	c.restart("a-spare1")
+	c.awaitStatus("The machine a-spare1, in zone spare1, is a spare, and keeps its disk")
+	c.wantHolder("a1", "a1", 5)
+	c.caller.place("a1", newOrder("after", "cy", "d0005", 1))
+	if status := c.running()["a-spare1"]; status.Keeps != "a1" {
+		t.Errorf("the spare is %+v", status)
+	}
+	c.wantEachPerformedOnce()
+}
+
+func TestASpareKeepsADivergedDiskAndOneThatWasSetAside(t *testing.T) {
+	c := startSparedCell(t, 2)
+	c.caller.place("a1", newOrder("before", "ann", "d0005", 1))
+	c.kill("a1", "a3")
+	kept := []string{filepath.Join(c.member("a1").Data, "DIVERGED"), filepath.Join(c.member("a3").Data, "damaged", "DAMAGED")}
+	for _, path := range kept {
+		must(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(t, os.WriteFile(path, []byte("as found earlier"), 0o600))
+	}
+	c.awaitHolders(5)
+	c.restart("a1", "a3")
+	eventually(t, func() error {
+		if running := c.running(); running["a1"].Keeps != "a1" || running["a3"].Role != "spare" || running["a3"].Keeps != "" {
+			return fmt.Errorf("they are %+v", running)
+		}
+		return nil
+	})
+	for _, path := range append(kept, filepath.Join(c.member("a1").Data, "log")) {
+		_, err := os.Stat(path)
+		must(t, err)
+	}
+}
+
+func TestSwappedNamesAreFollowedOnceTheLastSpareIsRemoved(t *testing.T) {
+	c := startSparedCell(t, 1)
+	for _, failing := range []string{"a1", "a3"} {
+		c.kill(failing)
+		c.awaitHolders(5)
+		c.restart(failing)
+		c.awaitSpares(failing)
+	}
+	c.kill("a-spare1")
+	c.wantHolder("a1", "a3", 5)
+	c.deployment.Cells[0].Spares = nil
+	must(t, c.deployment.Save())
+	for _, node := range c.deployment.Nodes("") {
+		if node.Role == config.RoleShim {
+			c.kill(node.Name)
+			c.restart(node.Name)
+		}
+	}
+	c.empty("a1")
+	c.restart("a1")
+	c.wantHolder("a3", "a1", 5)
+	c.awaitStatus("The machine a1, in zone z1, holds the name a3")
+	c.kill("a4", "a5")
+	wantAnswer(t, c.caller.place("a2", newOrder("after", "ann", "d0005", 1)), http.StatusOK, "dispensed")
+}
