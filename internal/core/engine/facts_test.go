@@ -260,9 +260,27 @@ func TestWhatComesOffUnderALinkedIDStaysOffAfterAnUnlink(t *testing.T) {
 	wantMoved(t, c, movementOf(c, "r1", pharmacy.Returned, 1, "o1"), et.Free, "came_off")
 	wantMoved(t, c, movementOf(c, "r2", pharmacy.Returned, 1, "seen~m"), et.Free, "came_off")
 	wantChart(t, c, "ann", "o1:2")
-	changePatient(t, c, linkOf(c, "bob", "ann").Undoing)
+	unlinkIDs(t, c, "bob", "ann")
 	wantChart(t, c, "ann", "")
 	wantChart(t, c, "bob", "o1:2")
+}
+
+func TestAPrescriptionLagsWhileARemovalWaitsToCount(t *testing.T) {
+	c := et.New(t)
+	prescribe(t, c)
+	c.Place(prescribed(c, "out", 1), et.Free)
+	isLagging := func() bool { return c.ReadDocket(et.Hospital, pharmacytest.PrescriptionClaim("rx")).Lagging }
+	taken := movementOf(c, "t1", pharmacy.Taken, 1, "")
+	if taken.Prescription = "rx"; isLagging() {
+		t.Fatal("it lags behind an order")
+	}
+	if offerMovement(t, c, taken); !isLagging() {
+		t.Fatal("it is shown without the removal")
+	}
+	c.Reply("cabinet", "out", et.Released)
+	if wantPrescription(t, c, "active 2"); isLagging() {
+		t.Fatal("it still lags")
+	}
 }
 
 func TestNoDoseIsTooSoonOnceAllTheRecentOnesHaveComeOff(t *testing.T) {

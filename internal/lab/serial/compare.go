@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -27,8 +26,12 @@ type serialRun struct {
 	*checker
 	machine lone
 	models  map[string]outside.Model
+	// withoutFacts is explained in facts.go.
+	withoutFacts map[string]json.RawMessage
 	// claimed has when each of the current tenant's values was claimed, by tasks in order.
 	claimed map[engine.Claim][]time.Time
+	// linkChanges are the current tenant's.
+	linkChanges []linkChange
 }
 
 func (c *checker) checkAgainstSerialRun() {
@@ -36,9 +39,10 @@ func (c *checker) checkAgainstSerialRun() {
 	for _, system := range c.App.Systems() {
 		s.models[system] = c.Model(system)
 	}
+	s.withoutFacts = c.repliesWithoutFacts()
 	known := c.knownThrough()
 	for _, tasks := range c.acknowledgedByTenant() {
-		s.claimed = map[engine.Claim][]time.Time{}
+		s.claimed, s.linkChanges = map[engine.Claim][]time.Time{}, c.linkChangesOf(tasks[0].name.tenant)
 		judged := 0
 		for judged < len(tasks) && s.judge(tasks[judged], known) {
 			judged++
@@ -86,6 +90,10 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	program, err := s.machine.app.Rules.Start(request)
 	if err != nil {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
+		return false
+	}
+	if err := s.checkLinks(t, program.Plan().Subject); err != nil {
+		s.violated(t, "%v", err)
 		return false
 	}
 	if !s.claim(program.Plan(), s.windowsOf(t, program.Plan()), t.final.AdmittedAt, t.final.Subject.GetLinked()) {
@@ -169,16 +177,13 @@ func (s *serialRun) perform(t *task, call string, request []byte) ([]byte, error
 	if !sameJSON(request, logged.Request) {
 		return nil, fmt.Errorf("sent %s in its call %s, but sends %s in the serial run. %s", logged.Request, call, request, rulesHint)
 	}
-	reply, err := ask(s.models[callid.System(call)], request)
+	reply, due, err := s.replyTo(logged)
 	if err != nil {
 		return nil, err
 	}
-	var serial, actual members
-	if err := errors.Join(json.Unmarshal(reply, &serial), json.Unmarshal(logged.Reply, &actual)); err != nil {
+	serial, actual, err := decodeReplies(reply, due)
+	if err != nil {
 		return nil, err
-	}
-	if serial["ref"] == nil {
-		delete(actual, "ref")
 	}
 	if !sameMembers(serial, actual) {
 		return nil, fmt.Errorf("got the reply %s to its call %s, but gets %s in the serial run. %s", show(actual), call, show(serial), laneHint)
