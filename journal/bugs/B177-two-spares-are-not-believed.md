@@ -8,4 +8,4 @@
 
 **Fix.** Any one machine's word is enough. A spare's key is therefore as strong as a replica's, which `SECURITY.md` says. See [the design](../holders.md).
 
-**Test.** `TestAReplicaThatMissedTwoHandoversServesWithTheTwoNewHolders`. A quarter of the simulator's storms with spares also end by demanding service of three holders alone.
+**Test.** `TestAReplicaThatMissedTwoHandoversServesWithTheTwoNewHolders`. Some of the simulator's storms with spares also end by demanding service of three holders alone.
