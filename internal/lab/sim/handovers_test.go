@@ -128,13 +128,14 @@ func TestAMachineTakesItsNameBackIfItsSuccessorIsLostFirst(t *testing.T) {
 }
 
 // returnsAsItsNameIsProposed has a holder come back while only two disks have the entry that takes its name.
-func (s scene) returnsAsItsNameIsProposed() (knowing, lagging []*replicaNode, mend func()) {
+// The two that lag hear neither those three, nor the others that are given.
+func (s scene) returnsAsItsNameIsProposed(unheard ...*process) (knowing, lagging []*replicaNode, mend func()) {
 	replicas, spare := s.cell.leaderFirst(), s.cell.hosts[len(s.cell.hosts)-1].idle
 	knowing, old, lagging := replicas[:2], replicas[2], replicas[3:]
 	spare.kill()
 	returns := s.isolate(old.process)
 	s.wait(2 * s.setup.replaceAfter)
-	mend = s.cut(processesOf(replicas[:3]...), processesOf(lagging...))
+	mend = s.cut(append(processesOf(replicas[:3]...), unheard...), processesOf(lagging...))
 	spare.start()
 	s.placed(plainDrug)
 	s.await("the handover is proposed", func() bool {
@@ -158,6 +159,16 @@ func emptyDisks(replicas []*replicaNode) {
 func TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost(t *testing.T) {
 	play(t, sparedSetup("z4"), func(s scene) {
 		knowing, _, mend := s.returnsAsItsNameIsProposed()
+		mend()
+		emptyDisks(knowing)
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+// The two that lag would otherwise hear of a handover from the spare, which could then copy the log in time.
+func TestAHandoverForgetsNothingThoughItsSpareIsUnheardToo(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		knowing, _, mend := s.returnsAsItsNameIsProposed(s.cell.hosts[len(s.cell.hosts)-1].idle)
 		mend()
 		emptyDisks(knowing)
 		s.awaitDispensed(s.placed(plainDrug))

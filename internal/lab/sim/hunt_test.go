@@ -94,7 +94,7 @@ func reassigns(s setup) bool { return s.reassigning }
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
 	"a replica that is heard is replaced":                     "TestAMachineThatIsOnlySlowKeepsItsName",
-	"a machine helps to commit the loss of its name":          "TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost",
+	"a machine helps to commit the loss of its name":          "TestAHandoverForgetsNothingThoughItsSpareIsUnheardToo",
 	"suspects wait for a machine that is losing its name":     "TestAHandoverEndsThoughTheTwoDisksThatLackedItAreLost",
 	"an outage of the whole cell counts as silence":           "TestTheEndOfAnOutageReplacesNobody",
 	"a disk is erased on hearsay":                             "TestANewerDiskIsKeptThoughNothingFencesTheCellThatLacksIt",
