@@ -106,7 +106,10 @@ func (w *world) planRestoration() *restoration {
 	w.demandNo(func() string {
 		// A new replica's disk says that it was blank until its first sync as a trusted one,
 		// and nobody could vouch for a copy of that.
-		whole := func(r *replicaNode) bool { return r.status().Serving && !r.diskLost && r.disk.head.GetLoss() == "" }
+		whole := func(r *replicaNode) bool {
+			tookItsNameBack := r.host != nil && r.replaced // It stays so if its successor never claimed a life.
+			return r.status().Serving && (!r.diskLost || tookItsNameBack) && r.disk.head.GetLoss() == ""
+		}
 		if c.count(whole) < replica.Size {
 			return "the cell is not whole"
 		}
