@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// What the pharmacy can do, any application can. pharmacytest is a fixture, which
+// What the pharmacy can do, any application can. pharmacytest and wardtest are fixtures, which
 // TestImportsPointDown keeps out of everything but tests and the simulator.
 func TestThePharmacyUsesOnlyThePublicLibrary(t *testing.T) {
 	all, err := loadAll()
@@ -18,7 +18,7 @@ func TestThePharmacyUsesOnlyThePublicLibrary(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, p := range all {
-		if !strings.HasPrefix(p.PkgPath, module+"pharmacy") || p.Name == "pharmacytest" {
+		if !strings.HasPrefix(p.PkgPath, module+"pharmacy") || p.Name == "pharmacytest" || p.Name == "wardtest" {
 			continue
 		}
 		for path := range p.Imports {

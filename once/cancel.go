@@ -36,7 +36,8 @@ type Cancellation struct {
 // A door gives as particulars whatever its message says of [App.Particulars], with "" for the rest. If
 // one differs from the task's, Cancel returns [ErrOtherTask]. If the cancellation came first, that task gets [ErrTaken].
 func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
-	return s.Withdraw(ctx, grant, Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}, wait)
+	stored, err := s.host.Service.Cancel(ctx, grant, tenant, id, why, wait, particulars...)
+	return cancellationOf(stored), err
 }
 
 // A Withdrawal has the arguments of [Server.Cancel], and more.
@@ -57,10 +58,14 @@ type Withdrawal struct {
 // Withdraw is [Server.Cancel] for a door that knows more.
 func (s *Server[R]) Withdraw(ctx context.Context, grant Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
 	stored, err := s.host.Service.Withdraw(ctx, grant, service.Withdrawal(w), wait)
-	if err != nil {
-		return nil, err
+	return cancellationOf(stored), err
+}
+
+func cancellationOf(stored *service.Cancellation) *Cancellation {
+	if stored == nil {
+		return nil
 	}
-	return &Cancellation{Settled: stored.Settled, Unknown: stored.Unknown, By: stored.By, Why: stored.Why, At: stored.At}, nil
+	return &Cancellation{Settled: stored.Settled, Unknown: stored.Unknown, By: stored.By, Why: stored.Why, At: stored.At}
 }
 
 // MayCancel is MaySubmit for Cancel.

@@ -52,7 +52,7 @@ func (a *App[R]) define(words app.Words, rules *rules[R]) *app.Definition {
 	return &app.Definition{
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
 		Parse: a.parser(words), Same: rules.same, Show: a.shower(), Subject: a.subject, Event: a.eventKinds(), Overridable: a.Overridable,
-		Dockets: a.docketNames(), Doors: rules.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
+		Dockets: a.docketNames(), Namesakes: a.namesakes(), Doors: rules.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
 		Standins: a.standins(), Openers: a.openers(), Recovery: a.recovery(), Shape: a.shapeOf, Screen: a.screen, Config: a.Config.definition(),
 	}
 }

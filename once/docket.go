@@ -31,6 +31,10 @@ type DocketRules[T any] struct {
 	Merge func(into Filed[T], change *T) error
 	// Judge says what terms mean to the library.
 	Judge func(Filed[T]) Standing
+	// Match may be nil. One table may have it, if senders number its dockets as they do tasks: see [Docket.Withdraw]. It says
+	// whether a change means a docket that has a [Standing.Subject]. Merge must refuse one that does not.
+	// The cancellation of an id that has such a docket and no task comes to Merge as a zero change, which it may refuse.
+	Match func(into Filed[T], change *T) Match
 }
 
 // Standing is what a docket's terms mean to the library.
@@ -65,6 +69,7 @@ type Tallied[U any] struct {
 // AnyDocket is a [Docket] of any types.
 type AnyDocket interface {
 	table() string
+	hasNamesakes() bool
 	judge(*wire.DocketReading) (stops bool, subject string)
 	revise(change []byte, of *wire.DocketReading, now time.Time) (docket.Verdict, error)
 }
@@ -87,6 +92,15 @@ func (a *App[R]) docketNames() (names []string) {
 		names = append(names, d.table()[len(docket.Mark):])
 	}
 	return names
+}
+
+func (d *Docket[T, U]) hasNamesakes() bool { return d.rules.Match != nil }
+
+func (a *App[R]) namesakes() (state string) {
+	if i := slices.IndexFunc(a.Dockets, AnyDocket.hasNamesakes); i >= 0 {
+		return a.Dockets[i].table()
+	}
+	return ""
 }
 
 func (d *Docket[T, U]) claimOf(key string) engine.Claim {
@@ -189,12 +203,20 @@ func (d *Docket[T, U]) revise(encoded []byte, of *wire.DocketReading, now time.T
 	if err = cmp.Or(err, changeErr); err != nil {
 		return verdict, err
 	}
+	if d.hasNamesakes() {
+		if verdict.Was = d.rules.Judge(filed).Subject; verdict.Was != "" {
+			verdict.Match = d.rules.Match(filed, change)
+		} else {
+			filed.Subject = subjectOf(of.Named)
+		}
+	}
 	if refusal := d.rules.Merge(filed, change); refusal != nil {
 		text := cmp.Or(refusal.Error(), "the change is refused")
-		return docket.Verdict{Refusal: text[:min(len(text), maxRefusalBytes)]}, nil
+		verdict.Refusal = text[:min(len(text), maxRefusalBytes)]
+		return verdict, nil
 	}
 	standing := d.rules.Judge(filed)
-	verdict = docket.Verdict{KeptFromMS: standing.keptFromMS(now), Stops: standing.Stopped, Subject: standing.Subject}
+	verdict.KeptFromMS, verdict.Stops, verdict.Subject = standing.keptFromMS(now), standing.Stopped, standing.Subject
 	verdict.Terms, err = encode(filed.Terms)
 	return verdict, err
 }

@@ -33,6 +33,16 @@ type Revision[T any] struct {
 	Dated time.Time
 	// Why goes into the trail, and into the records of the tasks that it cancels. It may be empty.
 	Why string
+
+	// The rest is for a docket that has [DocketRules.Match]. Subject is whom the change is about, if it says.
+	// Merge is given the links of that subject while the docket has none.
+	Subject string
+	// Particulars, unless empty, are those of a message that may be a task's instead. If the task with the docket's
+	// key fits them, a change that leaves the docket with no subject gets [ErrTaken].
+	Particulars []string
+	// Bars says that the docket takes the place of that task. The change that gives the docket its subject then gets
+	// ErrTaken too, and a task that fits and comes later is cancelled. No other task is.
+	Bars bool
 }
 
 // A DocketReading is a docket as a client may see it. It respects real time.
@@ -60,14 +70,42 @@ func (s *Server[R]) MayRevise(grant Grant, tenant string, roles ...Role) error {
 // Revise waits for the calls that are out. After [ErrOverloaded] or [ErrUnavailable] the change may or may not have been made.
 func (d *Docket[T, U]) Revise(ctx context.Context, server AnyServer, grant Grant, r Revision[T]) (*DocketReading[T, U], error) {
 	s := server.replica().Service
-	if err := cmp.Or(s.AllowAny(grant, r.Roles, r.Tenant), CheckName("key", r.Key)); err != nil {
+	change, err := d.changeOf(s, grant, r)
+	if err != nil {
 		return nil, err
 	}
-	change, err := encode(r.Change)
-	if err != nil {
-		return nil, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB so that it is read back unchanged"}
+	return d.typed(s.Revise(ctx, grant, change))
+}
+
+func (d *Docket[T, U]) changeOf(s service.Service, grant Grant, r Revision[T]) (change service.Change, err error) {
+	if err := cmp.Or(s.AllowAny(grant, r.Roles, r.Tenant), CheckName("key", r.Key)); err != nil {
+		return change, err
 	}
-	return d.typed(s.Revise(ctx, grant, d.query(r.Query), change, r.Dated, r.Why))
+	change = service.Change{DocketQuery: d.query(r.Query), Dated: r.Dated, Why: r.Why, Subject: r.Subject, Particulars: r.Particulars, Bars: r.Bars}
+	if change.Encoded, err = encode(r.Change); err != nil {
+		return change, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB so that it is read back unchanged"}
+	}
+	return change, nil
+}
+
+// Withdraw is [Server.Withdraw] for an id that may be the key of one of these dockets, which needs [DocketRules.Match].
+// In one step it finds what the message means, and cancels the task, makes the revision, or both. It returns nil for a part that
+// was not meant. If neither has come it does both, since either may follow. A refusal changes nothing, but for [ErrTooLate].
+//
+// A task that fits comes first, unless docketFirst is set. Then a sure match wins. Otherwise both are
+// meant if they have one subject, and if they have two the message gets a [*ConflictError].
+func (d *Docket[T, U]) Withdraw(ctx context.Context, server AnyServer, grant Grant, w Withdrawal, r Revision[T], docketFirst bool) (*Cancellation, *DocketReading[T, U], error) {
+	s := server.replica().Service
+	change, err := d.changeOf(s, grant, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, reading, err := s.WithdrawEither(ctx, grant, service.Withdrawal(w), change, docketFirst)
+	if err != nil || reading == nil {
+		return cancellationOf(stored), nil, err
+	}
+	shown, err := d.typed(reading, nil)
+	return cancellationOf(stored), shown, err
 }
 
 // Read returns a docket. It waits for no task, so the tally lacks what a call that is out will add.

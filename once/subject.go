@@ -79,7 +79,7 @@ func (s *Server[R]) ChangeSubject(ctx context.Context, grant Grant, c SubjectCha
 		return nil, err
 	}
 	change := wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff})
-	return typedSubject(s.host.Service.Revise(ctx, grant, subjectQuery(c.Query), change, c.Dated, c.Why))
+	return typedSubject(s.host.Service.Revise(ctx, grant, service.Change{DocketQuery: subjectQuery(c.Query), Encoded: change, Dated: c.Dated, Why: c.Why}))
 }
 
 // ReadSubject waits for no task.

@@ -3,8 +3,10 @@ package pharmacy
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/drugcode"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -14,10 +16,29 @@ import (
 type mention struct {
 	said     [particularCount]string
 	assigner []*stored.Name
+	// aliases are among its patient's numbers. drugs is empty if it names none.
+	aliases, drugs []string
+}
+
+// mentionIn undoes allParticulars.
+func mentionIn(said []string) mention {
+	var names string
+	if len(said) > namesParticular {
+		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
+	}
+	m := mentionOf(said, Names(names).decode())
+	if len(said) > drugsParticular {
+		m.drugs = strings.Split(said[drugsParticular], "\n")
+	}
+	return m
+}
+
+func (m mention) mayBeOf(drug string) bool {
+	return len(m.drugs) == 0 || slices.ContainsFunc(m.drugs, func(named string) bool { return drugcode.Canonical(named) == drugcode.Canonical(drug) })
 }
 
 func mentionOf(particulars []string, names *stored.Names) mention {
-	m := mention{assigner: names.Assigner}
+	m := mention{assigner: names.Assigner, aliases: names.Patient}
 	copy(m.said[:], particulars)
 	for _, alias := range names.Patient {
 		m.said[patientsParticular] += "\n" + alias
@@ -38,12 +59,9 @@ func (o order) mention(id string) mention {
 
 // matchCancellation says whether a cancellation of that id, with those particulars, means the order.
 func matchCancellation(id string, said []string, o order) once.Match {
-	var names string
-	if len(said) > namesParticular {
-		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
-	}
-	a, b := mentionOf(said, Names(names).decode()), o.mention(id)
-	if areOfTwoPatients(a.said, b.said) {
+	a, b := mentionIn(said), o.mention(id)
+	isItsCourse := slices.Contains(o.courses(), id) // One course may have doses of several drugs.
+	if areOfTwoPatients(a.said, b.said) || !isItsCourse && !a.mayBeOf(o.drug) {
 		return once.NoMatch
 	}
 	match := matchAssigners(a, b)

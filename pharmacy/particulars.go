@@ -2,6 +2,7 @@ package pharmacy
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,9 +15,19 @@ const (
 	// senderParticular has a line for each name that is enough to know the sender by.
 	senderParticular
 	particularCount
-	// Only a cancellation has its Names here, quoted. An order keeps its own apart.
+	// Only a message about an order or a prescription has these two: its Names, quoted, and a line for each drug that it may mean.
 	namesParticular = particularCount
+	drugsParticular = particularCount + 1
 )
+
+// allParticulars are those of such a message.
+func allParticulars(patients []string, origin Origin, names Names, drugs []string) []string {
+	said := append(particulars(strings.Join(patients, "\n"), origin), strconv.QuoteToASCII(string(names)))
+	if all := strings.Join(drugs, "\n"); all != "" && all == asParticular(all) { // A list that is cut short would rule out too much.
+		said = append(said, all)
+	}
+	return said
+}
 
 func particulars(patients string, origin Origin) []string {
 	all := []string{patients, origin.Namespace, origin.Door, origin.Sender + origin.Assigner}

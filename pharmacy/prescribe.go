@@ -94,12 +94,32 @@ type Change struct {
 	Hospital, ID string
 	Terms        *Terms
 	Status       *Status
-	// Patients has each number that the message may know its patient by. Unless it is empty, the prescription's must be among them.
-	Patients []string
+	// These say whose prescription it means, as in a Withdrawal. The JSON door leaves them empty.
+	Patients, Drugs []string
+	Origin          Origin
+	Names           Names
 	// OnlyIfPrescribed says that it changes nothing unless the prescription has terms.
 	OnlyIfPrescribed bool
-	// UnlessOrdered says that a door is to send it only once it has found that no order has the id.
+	// UnlessOrdered says that an order which has the id and fits comes first.
 	UnlessOrdered bool
+	// MayBeADose says that its door has one kind of message for orders and for prescriptions. So a resumption, or terms for
+	// one dose, get ErrIsAnOrder if the id is only an order's. A resumption that ties with a hold gets ErrStillHeld.
+	MayBeADose bool
+}
+
+// ErrIsAnOrder refuses a resumption or a prescription for one dose, unless its message is the resend of that order.
+var ErrIsAnOrder = errors.New("its id is that of an order, which can be neither resumed nor prescribed anew")
+
+// particulars are nil if the message gives none.
+func (c Change) particulars() []string {
+	patients, drugs := c.Patients, c.Drugs
+	if c.Terms != nil {
+		patients, drugs = []string{c.Terms.Patient}, []string{c.Terms.Drug}
+	}
+	if c.Origin.Door == "" && len(c.Patients) == 0 {
+		return nil
+	}
+	return allParticulars(patients, c.Origin, c.Names, drugs)
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -127,17 +147,34 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	revision.Wait = wait
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
 	if err != nil {
-		return nil, tooFarAhead("as_of", err)
+		return nil, ExplainChange(err)
 	}
 	return ShowPrescription(c.Hospital, c.ID, reading), nil
+}
+
+// ExplainChange returns the error that a door is given for the cell's refusal of a Change.
+func ExplainChange(err error) error {
+	switch conflict, conflicts := errors.AsType[*once.ConflictError](err); {
+	case errors.Is(err, once.ErrTaken):
+		return ErrIsAnOrder
+	case conflicts && conflict.Why == ErrStillHeld.Error():
+		return ErrStillHeld
+	}
+	return tooFarAhead("as_of", err)
 }
 
 // Revision returns the change as a cell takes it, or a *once.FieldError.
 func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Roles: c.roles()}
-	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed}
-	for _, patient := range c.Patients {
-		r.Change.Patients = append(r.Change.Patients, asParticular(patient))
+	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed, Particulars: c.particulars()}
+	if c.Terms != nil {
+		r.Subject = c.Terms.Patient
+	}
+	if c.MayBeADose {
+		// The message for one dose releases that wherever its hospital has no profile: before the key was
+		// set, or at a replica whose file lacks it. So its id must not have that order, now or later.
+		r.Particulars, r.Bars = r.Change.Particulars, c.Terms != nil && c.Terms.MaxDoses == 1
+		r.Change.MustResume = c.Status != nil && c.Status.Status == Active
 	}
 	if err = once.CheckName("prescription", c.ID); err == nil && c.Terms == nil && c.Status == nil {
 		err = &once.FieldError{Field: "body", Problem: "has neither terms nor a status"}
@@ -181,6 +218,10 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 	}
 	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt
+	}
+	for _, early := range r.Terms.Early { // It has no terms yet, and shows the status that would hold if they fitted all.
+		said = higher(said, early.Status)
+		shown.Status, shown.StatusAsOf, shown.Why = statusNames[max(status, said.Kind)], said.AsOf.Text, said.Why
 	}
 	if t := r.Terms.Terms; t != nil {
 		shown.Terms = &Terms{t.Patient, t.Drug, t.Quantity, t.Start.Text, t.End.Text, t.AsOf.Text, Limit(t.EveryS), t.EarlyS, Limit(t.MaxDoses)}

@@ -16,26 +16,58 @@ import (
 // This file says what a prescription's messages mean. course.go holds an order against it.
 
 // prescriptions has what the senders have said of each, and the course of doses that it has led to.
-var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf})
+var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf, Match: matchPrescription})
 
 type filed = once.Filed[stored.Prescription]
 
 // maxCourse bounds the time from a start to an end. A prescription that has no terms is kept for so long.
 const maxCourse = settings.MaxCourse
 
-// merge gives the same prescription for the same messages, in whatever order and however often they come.
+var (
+	// ErrStillHeld refuses a resumption that can never take effect.
+	ErrStillHeld = errors.New("the prescription is still held, and nothing was changed, since its hold has the same time as this message: date each change later than the last")
+
+	errIsAPrescription = errors.New("no order has that id, but a prescription does, and nothing was cancelled: stop that with PUT /v1/hospitals/{hospital}/prescriptions/{id}/status")
+)
+
+// merge gives the same prescription for the same messages, in whatever order and however often they come. A refusal undoes all of it.
 func merge(filed filed, change *stored.Prescription) error {
 	p := filed.Terms
-	if p.Terms == nil && change.OnlyIfPrescribed {
+	switch isCancellation := change.Terms == nil && change.Status == nil; {
+	case p.Terms != nil && matchPrescription(filed, change) == once.NoMatch && change.Terms == nil:
+		return errOtherPrescription
+	case p.Terms != nil && isCancellation && statusOf(filed) != stored.Status_STOPPED:
+		return errIsAPrescription
+	case isCancellation, p.Terms == nil && change.OnlyIfPrescribed:
 		return nil
+	case p.Terms == nil && change.Terms == nil && len(change.Particulars) > 0:
+		return keepEarly(p, change)
 	}
+	p.Status = higher(p.Status, change.Status)
+	if err := mergeTerms(filed, change); err != nil {
+		return err
+	}
+	if change.MustResume && statusOf(filed) == stored.Status_HELD && tiesWithHold(change.Status, p.Status) {
+		return ErrStillHeld
+	}
+	return nil
+}
+
+func tiesWithHold(resumption, held *stored.Status) bool {
+	return held.Kind == stored.Status_HELD && held.AsOf.Ns == resumption.AsOf.Ns
+}
+
+// higher takes nil for no status.
+func higher(status, other *stored.Status) *stored.Status {
+	if status == nil || other != nil && outranks(other, status) {
+		return other
+	}
+	return status
+}
+
+func mergeTerms(filed filed, change *stored.Prescription) error {
+	p := filed.Terms
 	isItsPatient := func(id string) bool { return id == p.Terms.Patient || slices.Contains(filed.Subject.Linked, id) }
-	if p.Terms != nil && len(change.Patients) > 0 && !slices.ContainsFunc(change.Patients, isItsPatient) {
-		return errors.New("that prescription is for another patient, and was not changed")
-	}
-	if status := change.Status; status != nil && (p.Status == nil || outranks(status, p.Status)) {
-		p.Status = status
-	}
 	held, terms := p.Terms, change.Terms
 	switch {
 	case terms == nil:
@@ -44,11 +76,15 @@ func merge(filed filed, change *stored.Prescription) error {
 		p.Terms, p.FirstStartNs = terms, terms.Start.Ns
 	case !isItsPatient(terms.Patient) || drugcode.Canonical(terms.Drug) != drugcode.Canonical(held.Drug):
 		return errors.New("that prescription is for another patient or drug; stop it, and give the new one an id of its own")
+	case matchPrescription(filed, change) == once.NoMatch:
+		return errOtherPrescription
 	case terms.AsOf.Ns > held.AsOf.Ns:
 		p.Terms = terms
 	case terms.AsOf.Ns == held.AsOf.Ns && !sameTerms(terms, held):
 		return errors.New("that prescription has other terms at the same as_of; give a change a later one")
 	}
+	keepSender(p, change.Particulars)
+	judgeEarly(filed)
 	p.FirstStartNs, p.LastEndNs = min(p.FirstStartNs, terms.Start.Ns), max(p.LastEndNs, terms.End.Ns)
 	p.Discharged = isDischarged(filed) && (p.Discharged || p.Terms != held && held != nil) // New terms may outlast the discharge.
 	return nil

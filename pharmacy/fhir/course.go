@@ -132,10 +132,9 @@ func (t *translation) readTerms(order pharmacy.Order) *pharmacy.Change {
 	if course.MaxDoses == 1 && len(t.prescriptionsNamed()) > 0 {
 		t.Refuse(root+".intent", "must be instance-order for a dose that is based on a prescription")
 	}
-	return &pharmacy.Change{
-		Hospital: order.Hospital, ID: order.OrderID, Terms: resend.TermsOf(order, course, asOf),
-		Status: &pharmacy.Status{Status: pharmacy.Active, AsOf: asOf, Why: "the status is active"},
-	}
+	change := t.keys.present.prescribing(resend.ChangeOf(order, course, asOf))
+	change.Status = &pharmacy.Status{Status: pharmacy.Active, AsOf: asOf, Why: "the status is active"}
+	return change
 }
 
 func (t *translation) length(d r4.Duration, path string) intake.Amount {

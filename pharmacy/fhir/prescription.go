@@ -85,7 +85,7 @@ func (d *door) readStop(w *withdrawal, resource node, keys keys) error {
 	if asOf == "" && w.Holds {
 		return errUndatedHold
 	}
-	w.status = resend.StatusOf(w.Withdrawal, asOf)
+	w.status = keys.present.prescribing(resend.StatusOf(w.Withdrawal, asOf))
 	if !w.Holds || w.OnlyIfKnown {
 		return nil
 	}
@@ -192,6 +192,15 @@ func (k key) identifierFor(id string) r4.Identifier {
 		return r4.Identifier{System: new(string(k)), Value: new(valueUnder(string(k), id))}
 	}
 	return r4.Identifier{Value: &id}
+}
+
+// prescribing takes a system that is the hospital's key for a sender's name, and not for a namespace. Every prescription
+// is shown with that system, whichever door it came by, so it contradicts no namespace of HL7's. The change may be nil.
+func (k key) prescribing(change *pharmacy.Change) *pharmacy.Change {
+	if change != nil && isURI(string(k)) && change.Origin.Namespace == string(k) {
+		change.Origin = pharmacy.Origin{Door: doorName, Sender: string(k)}
+	}
+	return change
 }
 
 func lastStep(reference string) string { return reference[strings.LastIndex(reference, "/")+1:] }

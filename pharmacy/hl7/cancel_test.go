@@ -13,18 +13,18 @@ import (
 )
 
 // Cancel answers as the order's id says.
-func (d *fakeDesk) Cancel(_ context.Context, grant once.Grant, o pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error) {
+func (d *fakeDesk) Cancel(_ context.Context, grant once.Grant, o pharmacy.Withdrawal, wait time.Duration) (pharmacy.Withdrawn, error) {
 	if err := library.AllowCancel(grant, o.Hospital); err != nil {
-		return nil, err
+		return pharmacy.Withdrawn{}, err
 	}
 	if err := map[string]error{"late": once.ErrTooLate, "other": once.ErrOtherTask}[o.OrderID]; err != nil {
-		return nil, library.Worded(err)
+		return pharmacy.Withdrawn{}, library.Worded(err)
 	}
 	if o.Holds && o.OrderID != "o9" {
-		return nil, pharmacy.ErrNothingHeld
+		return pharmacy.Withdrawn{}, pharmacy.ErrNothingHeld
 	}
 	d.cancelled = append(d.cancelled, strings.Join([]string{o.Hospital, o.OrderID, strings.Join(o.Patients, ","), o.Namespace, o.Why}, " "))
-	return &once.Cancellation{Settled: o.OrderID != "doubted" && (o.OrderID != "out" || wait > 0)}, nil
+	return pharmacy.Withdrawn{Settled: o.OrderID != "doubted" && (o.OrderID != "out" || wait > 0)}, nil
 }
 
 func TestACancellationIsReadOnlyForWhichOrderItMeans(t *testing.T) {
@@ -183,9 +183,9 @@ func TestEachCancellationThatFitsIsMadeAndEachOtherHasItsERR(t *testing.T) {
 // A slowDesk takes longer to commit than a request with no wait is given.
 type slowDesk struct{ *fakeDesk }
 
-func (d slowDesk) Cancel(ctx context.Context, grant once.Grant, o pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error) {
+func (d slowDesk) Cancel(ctx context.Context, grant once.Grant, o pharmacy.Withdrawal, wait time.Duration) (pharmacy.Withdrawn, error) {
 	if time.Sleep(2 * time.Second); wait == 0 {
-		return nil, once.ErrUnavailable
+		return pharmacy.Withdrawn{}, once.ErrUnavailable
 	}
 	return d.fakeDesk.Cancel(ctx, grant, o, wait)
 }

@@ -137,7 +137,9 @@ func (r *reading) readTerms() {
 	asOf := r.readAsOf()
 	written, _ := pharmacy.ParseDate(cmp.Or(o.OrderedAt, asOf))
 	o.OrderedAt = cmp.Or(o.OrderedAt, asOf)
-	o.change = &pharmacy.Change{Hospital: o.Hospital, ID: o.OrderID, Terms: resend.TermsOf(o.Order, r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written), asOf)}
+	r.readOrigin()
+	o.Names = o.Names.WithPatient(r.PatientAliases)
+	o.change = resend.ChangeOf(o.Order, r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written), asOf)
 	if valueOf(orc, 5).String() == "HD" {
 		o.change.Status = &pharmacy.Status{Status: pharmacy.Held, AsOf: asOf, Why: whyOf(orc, "ORC-5", "HD")}
 	}
@@ -155,7 +157,8 @@ func (r *reading) readResumption() {
 	}
 	r.status(fieldOf(orc, 5))
 	o.OrderedAt = r.readAsOf()
-	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
+	r.readOrigin()
+	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Origin: o.Origin, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
 	named.Patients, named.PatientAliases = r.possiblePatients()
 	o.change = resend.StatusOf(named, o.OrderedAt)
 	if o.change.Status.Status = pharmacy.Active; o.dated.hasNoZone {

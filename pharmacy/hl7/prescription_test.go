@@ -3,12 +3,12 @@ package hl7
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 	"larchfield.example/unidose/pharmacy/settings"
+	"larchfield.example/unidose/pharmacy/wardtest"
 )
 
 func (*fakeDesk) Change(context.Context, once.Grant, pharmacy.Change, time.Duration) (*pharmacy.Prescription, error) {
@@ -33,6 +34,7 @@ type ward struct {
 	tables *settings.Tables
 	// last is the answer to the latest change.
 	last *pharmacy.Prescription
+	desk pharmacy.Service
 }
 
 func profile() *settings.Tables {
@@ -41,22 +43,18 @@ func profile() *settings.Tables {
 	}})
 }
 
-func newWard(t *testing.T) *ward { return &ward{cellDesk: newCellDesk(t), t: t, tables: profile()} }
+func newWard(t *testing.T) *ward {
+	w := &ward{cellDesk: newCellDesk(t), t: t, tables: profile()}
+	w.desk, _ = wardtest.Serve(t, w.cell)
+	return w
+}
 
-func (w *ward) Change(_ context.Context, grant once.Grant, c pharmacy.Change, _ time.Duration) (*pharmacy.Prescription, error) {
-	revision, _ := c.Revision()
-	if err := library.AllowAny(grant, revision.Roles, c.Hospital); err != nil {
-		return nil, err
+func (w *ward) Change(ctx context.Context, grant once.Grant, c pharmacy.Change, wait time.Duration) (*pharmacy.Prescription, error) {
+	p, err := w.desk.Change(ctx, grant, c, wait)
+	if err == nil {
+		w.last = p
 	}
-	revise, err := pharmacytest.Revise(c)
-	must(w.t, err)
-	receipt, reading := w.cell.Commit(&wire.Command{Kind: &wire.Command_Revise{Revise: revise}}), &wire.DocketReading{}
-	if receipt.Refusal != engine.Accepted {
-		return nil, &once.ConflictError{Why: receipt.Why}
-	}
-	must(w.t, reading.UnmarshalVT(receipt.Record))
-	w.last, err = pharmacytest.ShowPrescription(c.Hospital, c.ID, reading)
-	return w.last, err
+	return p, err
 }
 
 func (w *ward) Begin(_ context.Context, _ once.Grant, order pharmacy.Order, _ time.Duration) (*pharmacy.Record, pharmacy.Running, error) {
@@ -85,12 +83,17 @@ func (w *ward) Holder(_ context.Context, _ once.Grant, hospital, id string) (*on
 	return &once.Record[pharmacy.Request]{}, nil
 }
 
-func (w *ward) Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error) {
-	cancellation, err := w.fakeDesk.Cancel(ctx, grant, withdrawal, wait)
-	if err == nil {
-		cancellation.Unknown = w.cell.Record(withdrawal.Hospital, withdrawal.OrderID) == nil
+func (w *ward) Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (pharmacy.Withdrawn, error) {
+	id := withdrawal.OrderID
+	wasOvertaken := w.cell.IsOvertaken(et.Hospital, id, math.MaxInt64)
+	withdrawn, err := w.desk.Cancel(ctx, grant, withdrawal, wait)
+	if !wasOvertaken && w.cell.IsOvertaken(et.Hospital, id, math.MaxInt64) {
+		_, _ = w.fakeDesk.Cancel(ctx, grant, withdrawal, wait) // It lists the order's id.
 	}
-	return cancellation, err
+	if err == nil {
+		w.last, err = pharmacytest.ShowPrescription(et.Hospital, id, w.cell.ReadDocket(et.Hospital, pharmacytest.PrescriptionClaim(id)))
+	}
+	return withdrawn, err
 }
 
 func (w *ward) door() *fixture {
@@ -245,7 +248,7 @@ func TestADoseFromBeforeTheProfileIsNotPrescribedAgain(t *testing.T) {
 		w.cellDesk.want(t, &settings.Tables{}, text, "AA")
 		w.send(text, "AA", "")
 		w.send(with("TQ1-3", "STAT"), "AE o1:taken", "")
-		w.send(status("RL", "32"), "AE o1:taken", "active")
+		w.send(status("RL", "32"), "AE o1:taken", "")
 	}
 }
 

@@ -26,6 +26,7 @@ func Revise(change pharmacy.Change) (*wire.Revise, error) {
 	encoded, err := r.Change.AppendBinary(nil)
 	return &wire.Revise{
 		Tenant: r.Tenant, State: PrescriptionClaim(r.Key).State, Key: r.Key, Change: encoded, DatedNs: r.Dated.UnixNano(), By: "prescriber", What: r.What, Why: r.Why,
+		Subject: r.Subject, Particulars: r.Particulars, Bars: r.Bars,
 	}, err
 }
 

@@ -70,7 +70,7 @@ func (x Status_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Kind.Descriptor instead.
 func (Status_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2, 0}
+	return file_prescription_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Prescription is what its senders have said. A change has only one of the two parts.
@@ -83,9 +83,13 @@ type Prescription struct {
 	// The earliest start likewise, and whether a discharge had stopped it when its terms last came.
 	FirstStartNs int64 `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
 	Discharged   bool  `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
-	// Only a change has these: see pharmacy.Change.
-	Patients         []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
-	OnlyIfPrescribed bool     `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
+	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
+	// Until it has terms, the statuses whose messages said whose they are.
+	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
+	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	MustResume       bool       `protobuf:"varint,603,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -155,9 +159,23 @@ func (x *Prescription) GetDischarged() bool {
 	return false
 }
 
-func (x *Prescription) GetPatients() []string {
+func (x *Prescription) GetSenders() []*Mention {
 	if x != nil {
-		return x.Patients
+		return x.Senders
+	}
+	return nil
+}
+
+func (x *Prescription) GetEarly() []*Mention {
+	if x != nil {
+		return x.Early
+	}
+	return nil
+}
+
+func (x *Prescription) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
 	}
 	return nil
 }
@@ -167,6 +185,66 @@ func (x *Prescription) GetOnlyIfPrescribed() bool {
 		return x.OnlyIfPrescribed
 	}
 	return false
+}
+
+func (x *Prescription) GetMustResume() bool {
+	if x != nil {
+		return x.MustResume
+	}
+	return false
+}
+
+// Mention is what one message has said of whose prescription it means.
+type Mention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Status        *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mention) Reset() {
+	*x = Mention{}
+	mi := &file_prescription_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mention) ProtoMessage() {}
+
+func (x *Mention) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mention.ProtoReflect.Descriptor instead.
+func (*Mention) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mention) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+func (x *Mention) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
 }
 
 // pharmacy.Terms explains these.
@@ -187,7 +265,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +277,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +290,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{1}
+	return file_prescription_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Terms) GetPatient() string {
@@ -289,7 +367,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +379,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +392,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2}
+	return file_prescription_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Status) GetKind() Status_Kind {
@@ -349,7 +427,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +439,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +452,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3}
+	return file_prescription_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Moment) GetText() string {
@@ -405,7 +483,7 @@ type Course struct {
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +495,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +508,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4}
+	return file_prescription_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Course) GetDoses() int64 {
@@ -458,7 +536,7 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x93\x02\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\x9b\x03\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -466,9 +544,16 @@ const file_prescription_proto_rawDesc = "" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12\x1b\n" +
-	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\x12-\n" +
-	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\x93\x02\n" +
+	"discharged\x12,\n" +
+	"\asenders\x18\xd8\x04 \x03(\v2\x11.pharmacy.MentionR\asenders\x12(\n" +
+	"\x05early\x18\xd9\x04 \x03(\v2\x11.pharmacy.MentionR\x05early\x12!\n" +
+	"\vparticulars\x18\xda\x04 \x03(\tR\vparticulars\x12-\n" +
+	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\x12 \n" +
+	"\vmust_resume\x18\xdb\x04 \x01(\bR\n" +
+	"mustResumeJ\x06\b\xa6\x04\x10\xa7\x04\"U\n" +
+	"\aMention\x12 \n" +
+	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\x93\x02\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -509,28 +594,32 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
-	(*Terms)(nil),        // 2: pharmacy.Terms
-	(*Status)(nil),       // 3: pharmacy.Status
-	(*Moment)(nil),       // 4: pharmacy.Moment
-	(*Course)(nil),       // 5: pharmacy.Course
+	(*Mention)(nil),      // 2: pharmacy.Mention
+	(*Terms)(nil),        // 3: pharmacy.Terms
+	(*Status)(nil),       // 4: pharmacy.Status
+	(*Moment)(nil),       // 5: pharmacy.Moment
+	(*Course)(nil),       // 6: pharmacy.Course
 }
 var file_prescription_proto_depIdxs = []int32{
-	2, // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
-	3, // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
-	4, // 2: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	4, // 3: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	4, // 4: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0, // 5: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	4, // 6: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
+	4,  // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
+	2,  // 2: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
+	2,  // 3: pharmacy.Prescription.early:type_name -> pharmacy.Mention
+	4,  // 4: pharmacy.Mention.status:type_name -> pharmacy.Status
+	5,  // 5: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	5,  // 6: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	5,  // 7: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0,  // 8: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	5,  // 9: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -544,7 +633,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

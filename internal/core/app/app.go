@@ -52,6 +52,8 @@ type Definition struct {
 
 	// Dockets has the names of the tables that clients revise.
 	Dockets []string
+	// Namesakes, unless empty, is the claims' name for the table whose dockets are numbered as tasks are.
+	Namesakes string
 
 	// Doors adds the application's own routes and doors to a *host.Host. That type is in a
 	// layer above this one.

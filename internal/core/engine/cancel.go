@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
@@ -34,27 +35,46 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if e.agreed.IsMisread(cancel.ReadBy) {
 		return Receipt{Refusal: Misread}
 	}
-	task, entry := e.cancellable(cancel.Tenant, cancel.Id), e.nameEntry(cancel.Tenant, SendersID(cancel.Id))
-	if e.isOtherThan(task, cancel, entry) {
-		return Receipt{Refusal: OtherTask}
+	task := identity.Unbarred(e.cancellable(cancel.Tenant, cancel.Id))
+	change, receipt := e.weigh(cancel.Namesake)
+	number := identity.Number{
+		Task: task, TaskMatch: e.matchOf(task, cancel.Particulars), TookEffect: e.tookEffect(task), Children: e.childrenOf(cancel, task),
+		MayBeForgotten: cancel.DatedNs != 0 && e.ages.MayBeForgotten(cancel.Tenant, cancel.DatedNs),
+		HasBearers:     len(e.nameEntry(cancel.Tenant, SendersID(cancel.Id)).Bearers) > 0,
+		HasDocket:      change.Was != "", DocketMatch: change.Match,
+		OneSubject: change.Was != "" && task.Request != nil && change.IsAbout(programOf(e.rules, task).Plan().Subject),
 	}
-	children := e.childrenOf(cancel, task)
-	if task.Request == nil {
-		if refusal := e.checkOvertaking(cancel, task.Cancellation != nil, entry, children); refusal != Accepted {
-			return Receipt{Refusal: refusal}
+	meaning := number.Resolve(cancel)
+	switch {
+	case meaning.Objection == identity.OtherDocket:
+		return Receipt{Refusal: Conflicts, Why: change.Refusal}
+	case meaning.Objection != identity.NoObjection:
+		return Receipt{Refusal: objections[meaning.Objection]}
+	case meaning.Docket && receipt.Refusal != Accepted:
+		return receipt
+	}
+	if receipt = (Receipt{}); meaning.Task {
+		task, stored := e.stop(task, cancel)
+		if !stored || !e.keepOtherNames(cancel, task) {
+			return Receipt{Refusal: Moving}
 		}
-	}
-	task, stored := e.stop(task, cancel)
-	if !stored || !e.keepOtherNames(cancel, task) {
-		return Receipt{Refusal: Moving}
-	}
-	for _, id := range children.meant {
-		if child := e.named(taskKey{cancel.Tenant, id}); child.exists() {
-			e.stop(child.saved(), cancel)
+		for _, id := range number.Children.Meant {
+			if child := e.named(taskKey{cancel.Tenant, id}); child.exists() {
+				e.stop(child.saved(), cancel)
+			}
 		}
+		receipt = e.receiptForCancel(e.leastStopped(task, number.Children.Meant))
 	}
-	return e.receiptForCancel(e.leastStopped(task, children.meant))
+	if withdrawn := (&wire.Withdrawn{Task: receipt.Record}); cancel.Namesake != nil {
+		if meaning.Docket {
+			withdrawn.Docket = e.makeChange(cancel.Namesake, change)
+		}
+		receipt.Record = wire.Marshal(withdrawn)
+	}
+	return receipt
 }
+
+var objections = [...]Refusal{identity.OtherTask: OtherTask, identity.NoTask: NoTask, identity.TooOld: TooOld, identity.Ambiguous: CannotTell}
 
 // stop returns the task as the cancellation leaves it. It reports false if a move would miss that.
 func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, stored bool) {
@@ -64,9 +84,7 @@ func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, store
 		running.heedCancellation()
 		task = running.saved()
 	}
-	endsHold := task.Cancellation.GetHolds() && !cancel.Holds
-	isRepeat := e.isCancelledAsOfNow(task) && !endsHold
-	if isRepeat || e.tookEffect(task) {
+	if identity.IsRepeat(task, cancel, e.state.NowMs) || e.tookEffect(task) {
 		return task, true
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
@@ -74,7 +92,7 @@ func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, store
 		return task, false
 	}
 	if first := task.Cancellation; first != nil {
-		task.Cancellation = &wire.Signature{By: first.By, Why: first.Why, AtMs: first.AtMs, Holds: first.Holds && cancel.Holds}
+		task.Cancellation = identity.Again(first, cancel)
 		if running.exists() {
 			running.ownRare().Cancellation = task.Cancellation
 		} else {
@@ -82,7 +100,7 @@ func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, store
 		}
 		return task, true
 	}
-	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds}
+	task.Cancellation = identity.Sign(cancel, e.tokens.KeepName(cancel.By), e.state.NowMs)
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
 	event.Door, event.Why = cancel.Door, cancel.Why
 	e.trail.File(event, e.trailTime())
@@ -179,7 +197,7 @@ func (e *Engine) receiptForCancel(task *wire.Task) Receipt {
 // unless its task's call is still out. It changes nothing.
 func (e *Engine) SettledCancel(cancel *wire.Cancel) (_ Receipt, settled bool) {
 	own := e.cancellable(cancel.Tenant, cancel.Id)
-	task := e.leastStopped(own, e.childrenOf(cancel, own).meant)
+	task := e.leastStopped(own, e.childrenOf(cancel, own).Meant)
 	if task.Result == "" && !e.tookEffect(task) {
 		return Receipt{}, false
 	}

@@ -29,7 +29,7 @@ func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Sig
 
 // stopsChild is given the name by which the child calls the parent.
 func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool {
-	if parent.Cancellation == nil || parent.Cancellation.Holds {
+	if !identity.StopsChildren(parent.Cancellation) {
 		return false
 	}
 	said := parent.Particulars
@@ -39,17 +39,9 @@ func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool 
 	return e.linked(parent.Tenant, child).Match(name, said) != identity.NoMatch
 }
 
-// otherNames has none for a task, which may share such a name with its own parent.
-func otherNames(cancel *wire.Cancel, task *wire.Task) []string {
-	if task.Request != nil {
-		return nil
-	}
-	return cancel.KnownAs[:min(len(cancel.KnownAs), MaxParents)]
-}
-
 // keepOtherNames lets later children find the cancellation. It reports false if a move would miss that.
 func (e *Engine) keepOtherNames(cancel *wire.Cancel, task *wire.Task) bool {
-	for _, name := range otherNames(cancel, task) {
+	for _, name := range identity.OtherNames(cancel, task, MaxParents) {
 		if e.moveWouldMiss(task) {
 			return false
 		}
@@ -89,23 +81,16 @@ func (e *Engine) adopt(task liveTask, key taskKey, resend Program) bool {
 	return e.joinParents(key, slices.DeleteFunc(slices.Clone(resend.Parents()), isListed))
 }
 
-// A family is what a cancellation finds among the listed children of its id.
-type family struct {
-	meant []string
-	// othersRun says that some are in flight, and contradict it.
-	othersRun bool
-}
-
 // childrenOf is given what the cell has under the cancellation's id.
-func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found family) {
-	for _, name := range append([]string{SendersID(cancel.Id)}, otherNames(cancel, task)...) {
+func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found identity.Family) {
+	for _, name := range append([]string{SendersID(cancel.Id)}, identity.OtherNames(cancel, task, MaxParents)...) {
 		for _, id := range e.nameEntry(cancel.Tenant, name).Children {
 			switch child := e.underID(cancel.Tenant, id); {
 			case child.Request == nil:
 			case e.contestFor(cancel.Tenant, name, &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
-				found.meant = append(found.meant, strings.Clone(id))
+				found.Meant = append(found.Meant, strings.Clone(id))
 			case e.IsRunning(cancel.Tenant, id):
-				found.othersRun = true
+				found.OthersRun = true
 			}
 		}
 	}

@@ -1,16 +1,22 @@
 package engine
 
 import (
+	"slices"
+
 	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// isOtherThan reports whether the cancellation is meant for another task than the one that has its id.
-func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel, entry *wire.NameEntry) bool {
-	if task.Request == nil {
-		return e.rules.Contradict(task.Particulars, cancel.Particulars)
+// matchOf says whether a cancellation with those particulars means what the cell has under its id.
+func (e *Engine) matchOf(task *wire.Task, particulars []string) identity.Match {
+	id := SendersID(task.Id)
+	switch {
+	case task.Request != nil:
+		return e.contestFor(task.Tenant, id, task, e.nameEntry(task.Tenant, id).Rivals).Match(particulars)
+	case e.rules.Contradict(task.Particulars, particulars):
+		return identity.NoMatch
 	}
-	return !e.contestFor(cancel.Tenant, SendersID(cancel.Id), task, entry.Rivals).IsMeantBy(cancel.Particulars)
+	return identity.MayMatch
 }
 
 // keepRival is for a request that is refused because the task has its id.
@@ -26,14 +32,10 @@ func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) 
 }
 
 func (e *Engine) contestFor(tenant, id string, task *wire.Task, rivals []*wire.Sending) identity.Contest {
-	sendings := append([]*wire.Sending{{Request: task.Request}}, task.Resends...)
-	return identity.Contest{ID: id, Sendings: e.requestsOf(tenant, sendings), Rivals: e.requestsOf(tenant, rivals)}
-}
-
-func (e *Engine) requestsOf(tenant string, sendings []*wire.Sending) (requests []identity.Request) {
-	for _, sending := range sendings {
+	var requests []identity.Request
+	for _, sending := range slices.Concat(rivals, []*wire.Sending{{Request: task.Request}}, task.Resends) {
 		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
 		requests = append(requests, e.linked(tenant, program))
 	}
-	return requests
+	return identity.Contest{ID: id, Sendings: requests[len(rivals):], Rivals: requests[:len(rivals)]}
 }

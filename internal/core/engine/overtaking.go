@@ -39,27 +39,10 @@ func (e *Engine) fileTaskless(task *wire.Task) {
 func (e *Engine) meetEarlier(key taskKey, at ondisk.Stored, program Program) (*wire.Signature, Refusal) {
 	overtaking := e.overtakingAt(at)
 	switch {
-	case overtaking == nil:
+	case overtaking == nil, identity.Spares(overtaking.Cancellation, SendersID(key.id), e.linked(key.tenant, program)):
 		return e.cancellationOfParents(key.tenant, program), Accepted
 	case e.linked(key.tenant, program).Match(SendersID(key.id), overtaking.Particulars) == identity.NoMatch:
 		return nil, Taken // As it would be if the cancelled task had arrived.
 	}
 	return overtaking.Cancellation, Accepted
-}
-
-// checkOvertaking refuses a cancellation whose id has no task, if its answer could hide one that has run or will.
-func (e *Engine) checkOvertaking(cancel *wire.Cancel, isRepeat bool, entry *wire.NameEntry, children family) Refusal {
-	switch {
-	case cancel.Holds && !isRepeat:
-		return NoTask
-	case len(children.meant) > 0:
-		return Accepted
-	case children.othersRun:
-		return OtherTask
-	case cancel.DatedNs != 0 && e.ages.MayBeForgotten(cancel.Tenant, cancel.DatedNs):
-		return TooOld
-	case cancel.OnlyIfKnown && !isRepeat, cancel.ReadBy != 0 && len(entry.Bearers) > 0:
-		return NoTask
-	}
-	return Accepted
 }

@@ -21,17 +21,6 @@ func (e *Engine) mayRepeatLapsed(at ondisk.Stored, plan *planning.Plan) bool {
 	return plan.DatedNS <= ondisk.DateMS(e.state.Settings, record, program.Plan())*ondisk.NsPerMS
 }
 
-// isCancelledAsOfNow reports whether the task has a cancellation that will last for a whole retention more.
-func (e *Engine) isCancelledAsOfNow(task *wire.Task) bool {
-	switch {
-	case task.Cancellation == nil:
-		return false
-	case task.EndedMs == 0:
-		return true
-	}
-	return ondisk.KeptFromMS(task) >= e.state.NowMs
-}
-
 // A renewal reaches a little ahead, so that a sender which keeps repeating itself takes few slots.
 const maxRenewalLeadMS, renewalsPerRetention = 60_000, 1000
 

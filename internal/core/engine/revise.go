@@ -1,10 +1,9 @@
 package engine
 
 import (
-	"bytes"
-
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
@@ -29,37 +28,62 @@ func (t liveTask) Tally(claim int) (reading []byte, ready bool) {
 
 // revise has a wire.DocketReading as its receipt's Record.
 func (e *Engine) revise(r *wire.Revise) Receipt {
-	claim := planning.Claim{State: r.State, Key: r.Key}
-	switch refusal := e.Serves(r.Tenant); {
-	case refusal != Accepted:
+	if refusal := e.Serves(r.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(r.Tenant)}
-	case !docket.IsTable(r.State):
-		return Receipt{Refusal: Malformed}
-	case e.checkDate(r.Tenant, r.DatedNs) == TooNew:
-		return Receipt{Refusal: TooNew, TimelyUS: r.DatedNs/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
-	if r.State == subjects.Table {
-		return e.reviseSubject(r)
-	}
-	before := e.ReadDocket(r.Tenant, claim)
-	verdict := e.rules.Revise(r.State, r.Change, before, e.state.NowMs)
+	change, receipt := e.weigh(r)
 	switch {
-	case verdict.Refusal != "":
-		return Receipt{Refusal: Conflicts, Why: verdict.Refusal}
-	case bytes.Equal(verdict.Terms, before.Terms):
-		return Receipt{Record: wire.Marshal(before)}
-	case e.homes.Stage(r.Tenant) == wire.Move_FROZEN:
-		return Receipt{Refusal: Moving}
-	}
-	if verdict.Stops {
-		for _, task := range e.claimantsOf(r.Tenant, claim) {
-			e.stop(task.saved(), &wire.Cancel{By: r.By, Door: r.Door, Why: r.Why})
+	case receipt.Refusal != Accepted:
+		return receipt
+	case r.State == subjects.Table:
+		return e.reviseSubject(r)
+	case r.Bars || change.MayBeATasks(r):
+		task := e.cancellable(r.Tenant, r.Key)
+		if task.Request != nil && change.MayBeATasks(r) && e.matchOf(task, r.Particulars) != identity.NoMatch {
+			return Receipt{Refusal: Taken}
+		}
+		if task.Request == nil && r.Bars {
+			e.stop(task, &wire.Cancel{By: r.By, Door: r.Door, Why: docket.TrailID(change.Claim) + " has taken its place", Particulars: r.Particulars, Bars: true})
 		}
 	}
-	e.storeRevision(r, claim, verdict)
-	after := e.ReadDocket(r.Tenant, claim)
-	after.Revised = true
-	return Receipt{Record: wire.Marshal(after)}
+	return Receipt{Record: wire.Marshal(e.makeChange(r, change))}
+}
+
+// weigh changes nothing. The receipt has the refusal of the revision, which may be nil.
+func (e *Engine) weigh(r *wire.Revise) (change docket.Change, _ Receipt) {
+	switch {
+	case !docket.IsTable(r.GetState()):
+		return change, Receipt{Refusal: Malformed}
+	case r.State != subjects.Table:
+		change.Claim = planning.Claim{State: r.State, Key: r.Key}
+		change.Before = e.ReadDocket(r.Tenant, change.Claim)
+		change.Before.Named = e.subjects.Standing(r.Tenant, r.Subject)
+		change.Verdict = e.rules.Revise(r.State, r.Change, change.Before, e.state.NowMs)
+	}
+	switch {
+	case e.checkDate(r.Tenant, r.DatedNs) == TooNew:
+		return change, Receipt{Refusal: TooNew, TimelyUS: r.DatedNs/1000 - e.state.Settings.GetAheadMs()*1000}
+	case change.Refusal != "":
+		return change, Receipt{Refusal: Conflicts, Why: change.Refusal}
+	case change.Alters() && e.homes.Stage(r.Tenant) == wire.Move_FROZEN:
+		return change, Receipt{Refusal: Moving}
+	}
+	return change, Receipt{}
+}
+
+// makeChange is for one that weigh has not refused. It returns the docket.
+func (e *Engine) makeChange(r *wire.Revise, change docket.Change) *wire.DocketReading {
+	if change.Alters() {
+		for _, task := range e.claimantsOf(r.Tenant, change.Claim) {
+			if change.Stops {
+				e.stop(task.saved(), &wire.Cancel{By: r.By, Door: r.Door, Why: r.Why})
+			}
+		}
+		e.storeRevision(r, change.Claim, change.Verdict)
+	}
+	after := e.ReadDocket(r.Tenant, change.Claim)
+	after.Revised = change.Alters()
+	return after
 }
 
 func (e *Engine) storeRevision(r *wire.Revise, claim planning.Claim, verdict docket.Verdict) {

@@ -38,8 +38,14 @@ type Revise struct {
 	By   string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	Door string `protobuf:"bytes,7,opt,name=door,proto3" json:"door,omitempty"`
 	// What the trail calls it, and its sender's reason.
-	What          string `protobuf:"bytes,8,opt,name=what,proto3" json:"what,omitempty"`
-	Why           string `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
+	What string `protobuf:"bytes,8,opt,name=what,proto3" json:"what,omitempty"`
+	Why  string `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
+	// Whom the change is about, if it says.
+	Subject string `protobuf:"bytes,600,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Unless empty, its message may be a task's instead, with these particulars. While the docket is about nobody, such a task
+	// refuses it, unless it gives the docket its subject and does not bar that task.
+	Particulars   []string `protobuf:"bytes,601,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Bars          bool     `protobuf:"varint,602,opt,name=bars,proto3" json:"bars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +141,27 @@ func (x *Revise) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *Revise) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Revise) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+func (x *Revise) GetBars() bool {
+	if x != nil {
+		return x.Bars
+	}
+	return false
 }
 
 // Docket is one as it is stored.
@@ -417,7 +444,9 @@ type DocketReading struct {
 	// It answers a Revise that has altered the terms.
 	Revised bool `protobuf:"varint,7,opt,name=revised,proto3" json:"revised,omitempty"`
 	// The standing of the subject that its terms are about.
-	Subject       *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Only the rules are shown this: the standing of the subject that a Revise names.
+	Named         *Subject `protobuf:"bytes,600,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +537,13 @@ func (x *DocketReading) GetSubject() *Subject {
 	return nil
 }
 
+func (x *DocketReading) GetNamed() *Subject {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
 // DocketName is a docket's table and key.
 type DocketName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -565,7 +601,7 @@ var File_docket_proto protoreflect.FileDescriptor
 
 const file_docket_proto_rawDesc = "" +
 	"\n" +
-	"\fdocket.proto\x12\aunidose\x1a\rsubject.proto\"\xc5\x01\n" +
+	"\fdocket.proto\x12\aunidose\x1a\rsubject.proto\"\x98\x02\n" +
 	"\x06Revise\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -575,7 +611,10 @@ const file_docket_proto_rawDesc = "" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\a \x01(\tR\x04door\x12\x12\n" +
 	"\x04what\x18\b \x01(\tR\x04what\x12\x10\n" +
-	"\x03why\x18\t \x01(\tR\x03why\"\x82\x02\n" +
+	"\x03why\x18\t \x01(\tR\x03why\x12\x19\n" +
+	"\asubject\x18\xd8\x04 \x01(\tR\asubject\x12!\n" +
+	"\vparticulars\x18\xd9\x04 \x03(\tR\vparticulars\x12\x13\n" +
+	"\x04bars\x18\xda\x04 \x01(\bR\x04bars\"\x82\x02\n" +
 	"\x06Docket\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\fR\x05tally\x12 \n" +
@@ -597,7 +636,7 @@ const file_docket_proto_rawDesc = "" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\x04R\x05moves\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x85\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xae\x02\n" +
 	"\rDocketReading\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\x03R\n" +
@@ -608,7 +647,8 @@ const file_docket_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\v2\x11.unidose.RevisionR\brevision\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x18\n" +
 	"\arevised\x18\a \x01(\bR\arevised\x12+\n" +
-	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\"4\n" +
+	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12'\n" +
+	"\x05named\x18\xd8\x04 \x01(\v2\x10.unidose.SubjectR\x05named\"4\n" +
 	"\n" +
 	"DocketName\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
@@ -643,11 +683,12 @@ var file_docket_proto_depIdxs = []int32{
 	4, // 2: unidose.Docket.revision:type_name -> unidose.Revision
 	4, // 3: unidose.DocketReading.revision:type_name -> unidose.Revision
 	7, // 4: unidose.DocketReading.subject:type_name -> unidose.Subject
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: unidose.DocketReading.named:type_name -> unidose.Subject
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_docket_proto_init() }

@@ -231,7 +231,9 @@ type Signature struct {
 	Why   string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	AtMs  int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// Only in a cancellation's: as in its Cancel.
-	Holds         bool `protobuf:"varint,560,opt,name=holds,proto3" json:"holds,omitempty"`
+	Holds bool `protobuf:"varint,560,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Unless empty, no sender has asked for the cancellation, and it stops only a request that one of these fits.
+	Bars          []*Bar `protobuf:"bytes,600,rep,name=bars,proto3" json:"bars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,58 @@ func (x *Signature) GetHolds() bool {
 	return false
 }
 
+func (x *Signature) GetBars() []*Bar {
+	if x != nil {
+		return x.Bars
+	}
+	return nil
+}
+
+// Bar is explained in engine/identity.
+type Bar struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bar) Reset() {
+	*x = Bar{}
+	mi := &file_incident_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bar) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bar) ProtoMessage() {}
+
+func (x *Bar) ProtoReflect() protoreflect.Message {
+	mi := &file_incident_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bar.ProtoReflect.Descriptor instead.
+func (*Bar) Descriptor() ([]byte, []int) {
+	return file_incident_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bar) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
 // Evidence is all that an action log says of one attempt.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +370,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_incident_proto_msgTypes[2]
+	mi := &file_incident_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +382,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_incident_proto_msgTypes[2]
+	mi := &file_incident_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +395,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_incident_proto_rawDescGZIP(), []int{2}
+	return file_incident_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Evidence) GetCall() string {
@@ -412,7 +466,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_incident_proto_msgTypes[3]
+	mi := &file_incident_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +478,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_incident_proto_msgTypes[3]
+	mi := &file_incident_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +491,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_incident_proto_rawDescGZIP(), []int{3}
+	return file_incident_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Closure) GetCall() string {
@@ -487,12 +541,15 @@ const file_incident_proto_rawDesc = "" +
 	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
 	"\binstance\x18\xba\x04 \x01(\tR\binstance\x12!\n" +
 	"\fsent_request\x18\x10 \x01(\fR\vsentRequest\x12%\n" +
-	"\x0elogged_request\x18\x11 \x01(\fR\rloggedRequest\"Y\n" +
+	"\x0elogged_request\x18\x11 \x01(\fR\rloggedRequest\"|\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x15\n" +
-	"\x05holds\x18\xb0\x04 \x01(\bR\x05holds\"\xc5\x01\n" +
+	"\x05holds\x18\xb0\x04 \x01(\bR\x05holds\x12!\n" +
+	"\x04bars\x18\xd8\x04 \x03(\v2\f.unidose.BarR\x04bars\"'\n" +
+	"\x03Bar\x12 \n" +
+	"\vparticulars\x18\x01 \x03(\tR\vparticulars\"\xc5\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +
@@ -520,21 +577,23 @@ func file_incident_proto_rawDescGZIP() []byte {
 	return file_incident_proto_rawDescData
 }
 
-var file_incident_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_incident_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_incident_proto_goTypes = []any{
 	(*Incident)(nil),  // 0: unidose.Incident
 	(*Signature)(nil), // 1: unidose.Signature
-	(*Evidence)(nil),  // 2: unidose.Evidence
-	(*Closure)(nil),   // 3: unidose.Closure
+	(*Bar)(nil),       // 2: unidose.Bar
+	(*Evidence)(nil),  // 3: unidose.Evidence
+	(*Closure)(nil),   // 4: unidose.Closure
 }
 var file_incident_proto_depIdxs = []int32{
 	1, // 0: unidose.Incident.resolved:type_name -> unidose.Signature
 	1, // 1: unidose.Incident.closed:type_name -> unidose.Signature
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: unidose.Signature.bars:type_name -> unidose.Bar
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_incident_proto_init() }
@@ -548,7 +607,7 @@ func file_incident_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_incident_proto_rawDesc), len(file_incident_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

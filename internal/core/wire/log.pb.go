@@ -1590,7 +1590,13 @@ type Cancel struct {
 	DatedNs int64  `protobuf:"varint,116,opt,name=dated_ns,json=datedNs,proto3" json:"dated_ns,omitempty"`
 	ReadBy  uint32 `protobuf:"fixed32,117,opt,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`
 	// Other names by which the children of its id may call that. None finds a task.
-	KnownAs       []string `protobuf:"bytes,118,rep,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
+	KnownAs []string `protobuf:"bytes,118,rep,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
+	// What it does to the docket whose key is its id, if it means that one. See engine/identity.
+	Namesake *Revise `protobuf:"bytes,600,opt,name=namesake,proto3" json:"namesake,omitempty"`
+	// Its message does not say that it is a task's.
+	DocketFirst bool `protobuf:"varint,601,opt,name=docket_first,json=docketFirst,proto3" json:"docket_first,omitempty"`
+	// It is a bar, which only the engine makes.
+	Bars          bool `protobuf:"varint,602,opt,name=bars,proto3" json:"bars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1708,81 @@ func (x *Cancel) GetKnownAs() []string {
 	return nil
 }
 
+func (x *Cancel) GetNamesake() *Revise {
+	if x != nil {
+		return x.Namesake
+	}
+	return nil
+}
+
+func (x *Cancel) GetDocketFirst() bool {
+	if x != nil {
+		return x.DocketFirst
+	}
+	return false
+}
+
+func (x *Cancel) GetBars() bool {
+	if x != nil {
+		return x.Bars
+	}
+	return false
+}
+
+// Withdrawn is the record in the receipt of a Cancel that has a namesake. It has each part that the Cancel meant.
+type Withdrawn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Task.
+	Task          []byte         `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Docket        *DocketReading `protobuf:"bytes,2,opt,name=docket,proto3" json:"docket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawn) Reset() {
+	*x = Withdrawn{}
+	mi := &file_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawn) ProtoMessage() {}
+
+func (x *Withdrawn) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawn.ProtoReflect.Descriptor instead.
+func (*Withdrawn) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Withdrawn) GetTask() []byte {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *Withdrawn) GetDocket() *DocketReading {
+	if x != nil {
+		return x.Docket
+	}
+	return nil
+}
+
 // Override asks for the override of the rejected task with this id. See engine/override.go.
 type Override struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1719,7 +1800,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1812,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1825,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Override) GetTenant() string {
@@ -1800,7 +1881,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1893,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1906,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Consent) GetReason() string {
@@ -1854,7 +1935,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1947,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1960,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notice) GetTenant() string {
@@ -1924,7 +2005,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2017,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2030,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetCall() string {
@@ -2042,7 +2123,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2135,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2148,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BadReply) GetCall() string {
@@ -2140,7 +2221,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2233,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2246,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -2285,7 +2366,7 @@ type Abilities struct {
 
 func (x *Abilities) Reset() {
 	*x = Abilities{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2378,7 @@ func (x *Abilities) String() string {
 func (*Abilities) ProtoMessage() {}
 
 func (x *Abilities) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2391,7 @@ func (x *Abilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
 func (*Abilities) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Abilities) GetRepeatable() bool {
@@ -2391,7 +2472,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2484,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2497,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -2504,7 +2585,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2597,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2610,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -2614,7 +2695,7 @@ type ChallengeAnswer struct {
 
 func (x *ChallengeAnswer) Reset() {
 	*x = ChallengeAnswer{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2707,7 @@ func (x *ChallengeAnswer) String() string {
 func (*ChallengeAnswer) ProtoMessage() {}
 
 func (x *ChallengeAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2720,7 @@ func (x *ChallengeAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeAnswer.ProtoReflect.Descriptor instead.
 func (*ChallengeAnswer) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChallengeAnswer) GetCall() string {
@@ -2682,7 +2763,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2775,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2788,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2807,7 +2888,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2900,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2913,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -3018,7 +3099,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\x97\x02\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\xfe\x02\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -3030,7 +3111,13 @@ const file_log_proto_rawDesc = "" +
 	"\ronly_if_known\x18s \x01(\bR\vonlyIfKnown\x12\x19\n" +
 	"\bdated_ns\x18t \x01(\x03R\adatedNs\x12\x17\n" +
 	"\aread_by\x18u \x01(\aR\x06readBy\x12\x19\n" +
-	"\bknown_as\x18v \x03(\tR\aknownAsJ\x04\b\a\x10\b\"\x96\x01\n" +
+	"\bknown_as\x18v \x03(\tR\aknownAs\x12,\n" +
+	"\bnamesake\x18\xd8\x04 \x01(\v2\x0f.unidose.ReviseR\bnamesake\x12\"\n" +
+	"\fdocket_first\x18\xd9\x04 \x01(\bR\vdocketFirst\x12\x13\n" +
+	"\x04bars\x18\xda\x04 \x01(\bR\x04barsJ\x04\b\a\x10\b\"O\n" +
+	"\tWithdrawn\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\fR\x04task\x12.\n" +
+	"\x06docket\x18\x02 \x01(\v2\x16.unidose.DocketReadingR\x06docket\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -3156,7 +3243,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),       // 0: unidose.Section.Kind
 	(*Entry)(nil),           // 1: unidose.Entry
@@ -3171,88 +3258,92 @@ var file_log_proto_goTypes = []any{
 	(*HoldCalls)(nil),       // 10: unidose.HoldCalls
 	(*Admit)(nil),           // 11: unidose.Admit
 	(*Cancel)(nil),          // 12: unidose.Cancel
-	(*Override)(nil),        // 13: unidose.Override
-	(*Consent)(nil),         // 14: unidose.Consent
-	(*Notice)(nil),          // 15: unidose.Notice
-	(*Reply)(nil),           // 16: unidose.Reply
-	(*BadReply)(nil),        // 17: unidose.BadReply
-	(*OpenEpoch)(nil),       // 18: unidose.OpenEpoch
-	(*Abilities)(nil),       // 19: unidose.Abilities
-	(*CloseEpoch)(nil),      // 20: unidose.CloseEpoch
-	(*Forwarded)(nil),       // 21: unidose.Forwarded
-	(*ChallengeAnswer)(nil), // 22: unidose.ChallengeAnswer
-	(*Unsent)(nil),          // 23: unidose.Unsent
-	(*Resolve)(nil),         // 24: unidose.Resolve
-	(*Placement)(nil),       // 25: unidose.Placement
-	(*Instances)(nil),       // 26: unidose.Instances
-	(*CellVersion)(nil),     // 27: unidose.CellVersion
-	(*ClockReading)(nil),    // 28: unidose.ClockReading
-	(*Holders)(nil),         // 29: unidose.Holders
-	(*MoveStep)(nil),        // 30: unidose.MoveStep
-	(*Events)(nil),          // 31: unidose.Events
-	(*Testimony)(nil),       // 32: unidose.Testimony
-	(*ReplayStep)(nil),      // 33: unidose.ReplayStep
-	(*Evidence)(nil),        // 34: unidose.Evidence
-	(*Closure)(nil),         // 35: unidose.Closure
-	(*Revise)(nil),          // 36: unidose.Revise
-	(*ConfirmTime)(nil),     // 37: unidose.ConfirmTime
-	(*Fence)(nil),           // 38: unidose.Fence
-	(*Revocations)(nil),     // 39: unidose.Revocations
-	(*Tokens)(nil),          // 40: unidose.Tokens
-	(*Raise)(nil),           // 41: unidose.Raise
+	(*Withdrawn)(nil),       // 13: unidose.Withdrawn
+	(*Override)(nil),        // 14: unidose.Override
+	(*Consent)(nil),         // 15: unidose.Consent
+	(*Notice)(nil),          // 16: unidose.Notice
+	(*Reply)(nil),           // 17: unidose.Reply
+	(*BadReply)(nil),        // 18: unidose.BadReply
+	(*OpenEpoch)(nil),       // 19: unidose.OpenEpoch
+	(*Abilities)(nil),       // 20: unidose.Abilities
+	(*CloseEpoch)(nil),      // 21: unidose.CloseEpoch
+	(*Forwarded)(nil),       // 22: unidose.Forwarded
+	(*ChallengeAnswer)(nil), // 23: unidose.ChallengeAnswer
+	(*Unsent)(nil),          // 24: unidose.Unsent
+	(*Resolve)(nil),         // 25: unidose.Resolve
+	(*Placement)(nil),       // 26: unidose.Placement
+	(*Instances)(nil),       // 27: unidose.Instances
+	(*CellVersion)(nil),     // 28: unidose.CellVersion
+	(*ClockReading)(nil),    // 29: unidose.ClockReading
+	(*Holders)(nil),         // 30: unidose.Holders
+	(*MoveStep)(nil),        // 31: unidose.MoveStep
+	(*Events)(nil),          // 32: unidose.Events
+	(*Testimony)(nil),       // 33: unidose.Testimony
+	(*ReplayStep)(nil),      // 34: unidose.ReplayStep
+	(*Evidence)(nil),        // 35: unidose.Evidence
+	(*Closure)(nil),         // 36: unidose.Closure
+	(*Revise)(nil),          // 37: unidose.Revise
+	(*ConfirmTime)(nil),     // 38: unidose.ConfirmTime
+	(*Fence)(nil),           // 39: unidose.Fence
+	(*Revocations)(nil),     // 40: unidose.Revocations
+	(*Tokens)(nil),          // 41: unidose.Tokens
+	(*Raise)(nil),           // 42: unidose.Raise
+	(*DocketReading)(nil),   // 43: unidose.DocketReading
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	25, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	26, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	26, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	27, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
-	27, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
-	28, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	27, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	28, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	28, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	29, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
-	29, // 10: unidose.Entry.holders:type_name -> unidose.Holders
+	30, // 10: unidose.Entry.holders:type_name -> unidose.Holders
 	7,  // 11: unidose.Proposal.sections:type_name -> unidose.Section
 	0,  // 12: unidose.Section.kind:type_name -> unidose.Section.Kind
 	11, // 13: unidose.Command.admit:type_name -> unidose.Admit
-	16, // 14: unidose.Command.reply:type_name -> unidose.Reply
-	17, // 15: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	18, // 16: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	20, // 17: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	21, // 18: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	23, // 19: unidose.Command.unsent:type_name -> unidose.Unsent
-	24, // 20: unidose.Command.resolve:type_name -> unidose.Resolve
+	17, // 14: unidose.Command.reply:type_name -> unidose.Reply
+	18, // 15: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	19, // 16: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	21, // 17: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	22, // 18: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	24, // 19: unidose.Command.unsent:type_name -> unidose.Unsent
+	25, // 20: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 21: unidose.Command.act:type_name -> unidose.Act
-	30, // 22: unidose.Command.move:type_name -> unidose.MoveStep
-	31, // 23: unidose.Command.events:type_name -> unidose.Events
-	32, // 24: unidose.Command.testimony:type_name -> unidose.Testimony
-	33, // 25: unidose.Command.replay:type_name -> unidose.ReplayStep
-	34, // 26: unidose.Command.evidence:type_name -> unidose.Evidence
-	35, // 27: unidose.Command.closure:type_name -> unidose.Closure
+	31, // 22: unidose.Command.move:type_name -> unidose.MoveStep
+	32, // 23: unidose.Command.events:type_name -> unidose.Events
+	33, // 24: unidose.Command.testimony:type_name -> unidose.Testimony
+	34, // 25: unidose.Command.replay:type_name -> unidose.ReplayStep
+	35, // 26: unidose.Command.evidence:type_name -> unidose.Evidence
+	36, // 27: unidose.Command.closure:type_name -> unidose.Closure
 	12, // 28: unidose.Command.cancel:type_name -> unidose.Cancel
-	13, // 29: unidose.Command.override:type_name -> unidose.Override
-	15, // 30: unidose.Command.notice:type_name -> unidose.Notice
-	36, // 31: unidose.Command.revise:type_name -> unidose.Revise
+	14, // 29: unidose.Command.override:type_name -> unidose.Override
+	16, // 30: unidose.Command.notice:type_name -> unidose.Notice
+	37, // 31: unidose.Command.revise:type_name -> unidose.Revise
 	5,  // 32: unidose.Act.change_settings:type_name -> unidose.Settings
-	26, // 33: unidose.Act.assign:type_name -> unidose.Instances
-	37, // 34: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	38, // 35: unidose.Act.unfence:type_name -> unidose.Fence
-	39, // 36: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	40, // 37: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	27, // 33: unidose.Act.assign:type_name -> unidose.Instances
+	38, // 34: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	39, // 35: unidose.Act.unfence:type_name -> unidose.Fence
+	40, // 36: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	41, // 37: unidose.Act.merge_tokens:type_name -> unidose.Tokens
 	10, // 38: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	41, // 39: unidose.Act.raise:type_name -> unidose.Raise
-	30, // 40: unidose.Act.move:type_name -> unidose.MoveStep
-	33, // 41: unidose.Act.replay:type_name -> unidose.ReplayStep
-	14, // 42: unidose.Override.consents:type_name -> unidose.Consent
-	19, // 43: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	22, // 44: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
-	16, // 45: unidose.Resolve.reply:type_name -> unidose.Reply
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	42, // 39: unidose.Act.raise:type_name -> unidose.Raise
+	31, // 40: unidose.Act.move:type_name -> unidose.MoveStep
+	34, // 41: unidose.Act.replay:type_name -> unidose.ReplayStep
+	37, // 42: unidose.Cancel.namesake:type_name -> unidose.Revise
+	43, // 43: unidose.Withdrawn.docket:type_name -> unidose.DocketReading
+	15, // 44: unidose.Override.consents:type_name -> unidose.Consent
+	20, // 45: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	23, // 46: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	17, // 47: unidose.Resolve.reply:type_name -> unidose.Reply
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3308,14 +3399,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[19].OneofWrappers = []any{}
+	file_log_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -46,7 +47,20 @@ func cancellingRole(grant access.Grant) access.Role {
 // Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.
 // If a call of the task is out, it waits to hear how that ends, for no longer than wait.
 func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
-	return s.Withdraw(ctx, grant, Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}, wait)
+	w := Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}
+	if s.App.Namesakes == "" {
+		return s.Withdraw(ctx, grant, w, wait)
+	}
+	// It has no change for a docket with that id, whose rules refuse it unless they have stopped every task already.
+	stored, reading, err := s.withdraw(ctx, grant, w, &wire.Revise{Tenant: tenant, State: s.App.Namesakes, Key: id}, false, wait)
+	if err != nil {
+		return nil, err
+	}
+	if stored == nil { // The particulars contradict all but the docket.
+		return nil, s.Worded(ErrOtherTask)
+	}
+	stored.Settled = stored.Settled && !reading.GetBusy()
+	return stored, nil
 }
 
 // A Withdrawal is all that a door can say of a cancellation.
@@ -59,11 +73,61 @@ type Withdrawal struct {
 	KnownAs            []string
 }
 
-// Withdraw is Cancel for such a door.
+// Withdraw is Cancel for such a door. It looks at no docket.
 func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
-	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckName(s.idField, engine.SendersID(w.ID)), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
-		return nil, err
+	stored, _, err := s.withdraw(ctx, grant, w, nil, false, wait)
+	return stored, err
+}
+
+// WithdrawEither is Withdraw and Revise as one command, for an id that may be a task's or a docket's. It returns nil for a part that was not meant.
+func (s Service) WithdrawEither(ctx context.Context, grant access.Grant, w Withdrawal, c Change, docketFirst bool) (*Cancellation, *wire.DocketReading, error) {
+	namesake, err := s.revisionOf(grant, c)
+	if err != nil {
+		return nil, nil, err
 	}
+	deadline := time.Now().Add(c.Wait)
+	stored, reading, err := s.withdraw(ctx, grant, w, namesake, docketFirst, c.Wait)
+	if errors.Is(err, ErrCannotTell) {
+		err = &ConflictError{s.App.Say("a {task} has that id, and so has one of another {subject}'s " + c.Claim.State[len(docket.Mark):] + "; nothing was stopped, so name the {subject}")}
+	}
+	if err != nil || reading == nil {
+		return stored, nil, err
+	}
+	if reading.Revision != nil || reading.Busy { // Otherwise there is nothing to show.
+		reading, err = s.showChanged(ctx, grant, c.DocketQuery, reading, deadline)
+	}
+	return stored, reading, err
+}
+
+func (s Service) withdraw(ctx context.Context, grant access.Grant, w Withdrawal, namesake *wire.Revise, docketFirst bool, wait time.Duration) (*Cancellation, *wire.DocketReading, error) {
+	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckName(s.idField, engine.SendersID(w.ID)), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
+		return nil, nil, err
+	}
+	cancel := w.Command(grant)
+	cancel.Namesake, cancel.DocketFirst = namesake, docketFirst
+	deadline := time.Now().Add(wait)
+	if err := s.giveNoticeIfStored(ctx, grant, w.Tenant, w.ID, wait); err != nil {
+		return nil, nil, err
+	}
+	answer := s.commandAs(ctx, grant, w.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
+	withdrawn := &wire.Withdrawn{}
+	if namesake != nil {
+		if err := withdrawn.UnmarshalVT(answer.Record); err != nil {
+			return nil, nil, err
+		}
+		if answer.Record = withdrawn.Task; withdrawn.Task == nil {
+			return nil, withdrawn.Docket, s.refusal(answer)
+		}
+	}
+	stored, err := s.cancellationIn(ctx, grant, answer)
+	if err == nil && !stored.Settled {
+		stored, err = s.awaitCall(ctx, grant, cancel, stored, deadline)
+	}
+	return stored, withdrawn.Docket, err
+}
+
+// Command returns the withdrawal as the holder of that grant sends it.
+func (w Withdrawal) Command(grant access.Grant) *wire.Cancel {
 	cancel := &wire.Cancel{
 		Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why,
 		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs,
@@ -71,15 +135,7 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 	if !w.Dated.IsZero() {
 		cancel.DatedNs = max(1, int64(w.Dated.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would wrap round.
 	}
-	deadline := time.Now().Add(wait)
-	if err := s.giveNoticeIfStored(ctx, grant, w.Tenant, w.ID, wait); err != nil {
-		return nil, err
-	}
-	stored, err := s.cancellationIn(ctx, grant, s.commandAs(ctx, grant, w.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait))
-	if err != nil || stored.Settled {
-		return stored, err
-	}
-	return s.awaitCall(ctx, grant, cancel, stored, deadline)
+	return cancel
 }
 
 // unlessUnauthorized is for a token that ends once its cancellation may be stored. To refuse it would say that nothing was.

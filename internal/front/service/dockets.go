@@ -59,26 +59,47 @@ func (s Service) AllowAny(grant access.Grant, roles []access.Role, tenant string
 	return cmp.Or(app.CheckName(s.App.Words.Tenant, tenant), ErrForbidden)
 }
 
-// Revise has the rules change a docket. The caller must have checked the grant. The reason may be empty.
-func (s Service) Revise(ctx context.Context, grant access.Grant, q DocketQuery, change []byte, dated time.Time, why string) (*wire.DocketReading, error) {
-	if why != "" {
-		if err := s.checkWhy(why); err != nil {
-			return nil, err
-		}
+// A Change is a client's revision of a docket. Its last three fields are those of a wire.Revise, and its reason may be empty.
+type Change struct {
+	DocketQuery
+	Encoded      []byte
+	Dated        time.Time
+	Why, Subject string
+	Particulars  []string
+	Bars         bool
+}
+
+func (s Service) revisionOf(grant access.Grant, c Change) (*wire.Revise, error) {
+	revise := &wire.Revise{
+		Tenant: c.Tenant, State: c.Claim.State, Key: c.Claim.Key, Change: c.Encoded, By: grant.Name, Door: grant.Door, What: c.What, Why: c.Why,
+		Subject: c.Subject, Particulars: c.Particulars, Bars: c.Bars,
 	}
-	revise := &wire.Revise{Tenant: q.Tenant, State: q.Claim.State, Key: q.Claim.Key, Change: change, By: grant.Name, Door: grant.Door, What: q.What, Why: why}
-	if !dated.IsZero() {
-		revise.DatedNs = int64(dated.Sub(time.Unix(0, 0))) // Sub saturates where UnixNano would wrap round.
+	if !c.Dated.IsZero() {
+		revise.DatedNs = int64(c.Dated.Sub(time.Unix(0, 0))) // Sub saturates where UnixNano would wrap round.
 	}
-	deadline := time.Now().Add(q.Wait)
-	answer := s.commandAs(ctx, grant, q.Tenant, &wire.Command{Kind: &wire.Command_Revise{Revise: revise}}, q.Wait)
-	if answer.Refusal == engine.Conflicts && !answer.Unavailable {
-		return nil, &ConflictError{answer.Why}
+	if c.Why == "" {
+		return revise, s.checkParticulars(c.Particulars)
 	}
+	return revise, cmp.Or(s.checkWhy(c.Why), s.checkParticulars(c.Particulars))
+}
+
+// Revise has the rules change a docket. The caller must have checked the grant.
+func (s Service) Revise(ctx context.Context, grant access.Grant, c Change) (*wire.DocketReading, error) {
+	revise, err := s.revisionOf(grant, c)
+	if err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(c.Wait)
+	answer := s.commandAs(ctx, grant, c.Tenant, &wire.Command{Kind: &wire.Command_Revise{Revise: revise}}, c.Wait)
 	reading := &wire.DocketReading{}
 	if err := cmp.Or(s.refusal(answer), reading.UnmarshalVT(answer.Record)); err != nil {
 		return nil, err
 	}
+	return s.showChanged(ctx, grant, c.DocketQuery, reading, deadline)
+}
+
+// showChanged is given the reading in a change's receipt.
+func (s Service) showChanged(ctx context.Context, grant access.Grant, q DocketQuery, reading *wire.DocketReading, deadline time.Time) (*wire.DocketReading, error) {
 	if !reading.Revised { // The engine has told the trail nothing, and the sender is shown the docket.
 		if err := s.noteDocket(ctx, grant, q, reading); err != nil {
 			return nil, err

@@ -135,6 +135,8 @@ func (s Service) refusal(answer replica.Answer) error {
 		return &ArrivingError{answer.Cell}
 	case answer.Refusal == engine.Halted:
 		return &HaltedError{answer.Why}
+	case answer.Refusal == engine.Conflicts:
+		return &ConflictError{answer.Why}
 	case answer.Refusal == engine.Declined:
 		return &DeclinedError{answer.Why}
 	case answer.Refusal == engine.AlreadyClosed:

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/ages"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/table"
@@ -36,6 +37,30 @@ type Verdict struct {
 	// Stops says that no task may act under those terms. Subject is whom they are about.
 	Stops   bool
 	Subject string
+	// Only for a docket that is numbered as tasks are: Was is whom it was about before, and Match whether the change means it.
+	// A refusal has these too.
+	Was   string
+	Match identity.Match
+}
+
+// A Change is a revision that has been weighed, and not made.
+type Change struct {
+	Verdict
+	Claim  planning.Claim
+	Before *wire.DocketReading
+}
+
+// Alters reports whether there is anything to write.
+func (c Change) Alters() bool { return !bytes.Equal(c.Terms, c.Before.GetTerms()) }
+
+// IsAbout reports whether the docket was about that subject, by any of its ids.
+func (c Change) IsAbout(subject string) bool {
+	return subject == c.Was || slices.Contains(c.Before.GetSubject().GetLinked(), subject)
+}
+
+// MayBeATasks reports whether a task with the docket's key refuses the change, if its particulars fit.
+func (c Change) MayBeATasks(r *wire.Revise) bool {
+	return len(r.Particulars) > 0 && c.Was == "" && (c.Subject == "" || r.Bars)
 }
 
 // A Store has a cell's dockets. Its methods take their keys in the table.

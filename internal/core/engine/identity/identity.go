@@ -1,5 +1,5 @@
-// Package identity decides whether a cancellation means the task that has its id. Only an id finds a task, but two
-// senders may have given out the same one. The package keeps nothing, and returns verdicts for the engine to act on.
+// Package identity decides whether a cancellation means the task or the docket that has its id. Only an id finds
+// either, but two senders may have given out the same one. The package keeps nothing, and returns verdicts for the engine to act on.
 package identity
 
 import "slices"
@@ -35,15 +35,18 @@ type Contest struct {
 const maxRivals = 4
 
 // IsMeantBy reports whether a cancellation with those particulars is for the task.
-func (c Contest) IsMeantBy(particulars []string) bool {
+func (c Contest) IsMeantBy(particulars []string) bool { return c.Match(particulars) != NoMatch }
+
+// Match says how surely it is.
+func (c Contest) Match(particulars []string) Match {
 	if len(particulars) == 0 {
-		return true
+		return MayMatch
 	}
 	match := c.match(particulars)
-	if match == MayMatch {
-		return !c.isOfARival(particulars)
+	if match == MayMatch && c.isOfARival(particulars) {
+		return NoMatch
 	}
-	return match > MayMatch
+	return match
 }
 
 // IsNewRival reports whether a refused request must be kept. It need not be if its sender is known already,
