@@ -35,6 +35,8 @@ type DocketRules[T any] struct {
 	// whether a change means a docket that has a [Standing.Subject]. Merge must refuse one that does not.
 	// The cancellation of an id that has such a docket and no task comes to Merge as a zero change, which it may refuse.
 	Match func(into Filed[T], change *T) Match
+	// Spares, which is optional, reports whether a [Narrow] cut-off of that name passes over the tasks under those terms.
+	Spares func(terms *T, cutOff string) bool
 }
 
 // Standing is what a docket's terms mean to the library.
@@ -72,6 +74,7 @@ type AnyDocket interface {
 	hasNamesakes() bool
 	judge(*wire.DocketReading) (stops bool, subject string)
 	revise(change []byte, of *wire.DocketReading, now time.Time) (docket.Verdict, error)
+	spares(of *wire.DocketReading, cutOff string) bool
 }
 
 // NewDocket declares a table, which [App.Dockets] must list. T and U are stored as a [State]'s values are.
