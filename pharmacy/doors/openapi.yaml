@@ -122,6 +122,9 @@ paths:
         "409":
           description: Too late. A dose was released, or an incident shows that one was.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: No order has that id, and a prescription that is not stopped does. Nothing changed. Stop that by its status.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
