@@ -21,6 +21,14 @@ type Event struct {
 	Incident *Incident `json:"incident,omitempty"`
 	// Movement is nil unless the event is of one. OrderID is then its id and "~m", and OrderedAt when it happened.
 	Movement *EventMovement `json:"movement,omitempty"`
+	// Notes is nil in all but a movement's event, and in one from before format 14.
+	Notes *EventNotes `json:"notes,omitempty"`
+}
+
+// EventNotes say what a movement has done, as in its MovementRecord.
+type EventNotes struct {
+	Effect       string `json:"effect"`
+	CountedUnder string `json:"counted_under,omitempty"`
 }
 
 // EventMovement has the parts of a Movement that an Order lacks.

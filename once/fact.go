@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 )
 
@@ -29,7 +30,8 @@ func IsFact(id string) bool { return callid.IsFact(id) }
 // A call is left out if its system's mapping would not send the field that is tagged once:"fact". That raises
 // the incident CALL_not_told. So the rules must Start such a call, and not wait for its reply.
 //
-// It may name another task, for App.Receive. If it supersedes that, its admission cancels it as [Server.Cancel] would.
+// It may name another task, for App.Receive. If it still supersedes that after App.Receive, its admission cancels it. If the id has
+// no task yet, it cancels only one that fits the fact's [App.Particulars]. It never cancels the children of that id.
 func (p *Plan) Fact(names string, supersedes bool) {
 	p.plan.Fact, p.plan.Names, p.plan.Supersedes = true, names, supersedes
 }
@@ -41,6 +43,9 @@ type Arrival[R any] struct {
 	// MayRepeat says that the fact is dated before a restore, or past the retention. It may then have been
 	// recorded and forgotten, so the rules must make no call that they may have made already.
 	MayRepeat bool
+	// Subject is the fact's own, and Ahead how far a sender's clock may be from the cell's.
+	Subject Subject
+	Ahead   time.Duration
 }
 
 // Report is [Server.Submit] for a fact. The record has the id that [FactID] gives. [Server.List] leaves facts out.
@@ -56,14 +61,14 @@ func (s *Server[R]) Report(ctx context.Context, grant Grant, tenant, id string, 
 }
 
 // Receive returns what Start will refuse if the request can't be completed.
-func (p *program[R]) Receive(named []byte, mayRepeat bool) (request []byte) {
+func (p *program[R]) Receive(known identity.Arrival) (request []byte) {
 	if p.rules.App.Receive == nil {
 		return nil
 	}
 	request = []byte{}
 	defer contain("Receive", nil)
-	arrival := Arrival[R]{MayRepeat: mayRepeat}
-	if other := new(R); len(named) > 0 && decodeWhole(p.task.copies.bytes(named), other) == nil {
+	arrival := Arrival[R]{MayRepeat: known.MayRepeat, Subject: subjectOf(known.Subject), Ahead: time.Duration(known.AheadMS) * time.Millisecond}
+	if other := new(R); len(known.Named) > 0 && decodeWhole(p.task.copies.bytes(known.Named), other) == nil {
 		arrival.Named = other
 	}
 	received := p.lend()

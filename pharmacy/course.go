@@ -33,6 +33,7 @@ func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err erro
 	if c.Tallied, err = prescriptions.Tally(t, o.prescription); err != nil {
 		return c, err
 	}
+	c.judgeEarly(o.patient)
 	terms := c.Terms.Terms
 	if most := terms.GetMaxDoses(); most > 0 && dosesIn(c.Tallied) >= most && !passed {
 		return c, rejectComplete(t, most)
@@ -97,7 +98,7 @@ func (c course) add(at time.Time) {
 // removeFromCourse keeps the oldest time for as long as it stands for earlier doses too.
 func removeFromCourse(tally *stored.Course, at time.Time) {
 	if place, _ := slices.BinarySearch(tally.LatestMs, at.UnixMilli()+1); place > 0 && tally.LatestMs[place-1] == at.UnixMilli() {
-		if place > 1 || tally.Doses <= int64(len(tally.LatestMs)) {
+		if place > 1 || tally.Doses+tally.Doubted <= int64(len(tally.LatestMs)) {
 			tally.LatestMs = slices.Delete(tally.LatestMs, place-1, place)
 		}
 	}
@@ -108,7 +109,7 @@ func removeFromCourse(tally *stored.Course, at time.Time) {
 func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
 	admissions := slices.Clone(c.Amended)
 	for i, ms := range c.Tally.LatestMs {
-		if mayHideOthers := i == 0 && c.Tally.Doses > int64(len(c.Tally.LatestMs)); mayHideOthers {
+		if mayHideOthers := i == 0 && c.Tally.Doses+c.Tally.Doubted > int64(len(c.Tally.LatestMs)); mayHideOthers {
 			ms = min(ms, at.UnixMilli())
 		}
 		admissions = append(admissions, time.UnixMilli(ms))
@@ -135,7 +136,9 @@ func (c *course) count(t *once.Task, o *order) {
 		return
 	}
 	tally := c.Tally
+	admittedMS := t.AdmittedAt().UnixMilli()
 	c.add(t.AdmittedAt())
+	c.list(&stored.Listed{Id: t.ID(), AdmittedMs: admittedMS, AtMs: admittedMS, Quantity: o.quantity}, t.AdmittedAt())
 	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
 		tally.Accepted = append(tally.Accepted, other)
 	}

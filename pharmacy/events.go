@@ -47,6 +47,11 @@ type Event struct {
 		Kind    string `json:"kind"`
 		OrderID string `json:"order_id"`
 	} `json:"movement"`
+	// Notes say what a movement has done. They are zero in one that format 13 told of.
+	Notes struct {
+		Effect       string `json:"effect"`
+		CountedUnder string `json:"counted_under"`
+	} `json:"notes"`
 	OrderedAt time.Time `json:"ordered_at"`
 	Incident  struct {
 		Kind      string `json:"kind"`
@@ -56,7 +61,31 @@ type Event struct {
 
 // TellsOfADose reports whether one has left that no other event tells of.
 func (e *Event) TellsOfADose() bool {
-	return e.Kind == Released || e.Incident.ExtraDose || e.Kind == Moved && e.Movement.Kind == Taken && e.Movement.OrderID == ""
+	return e.Kind == Released || e.Incident.ExtraDose || e.isRemoval()
+}
+
+// isRemoval reports whether the event is of a movement that was a dose of its own. If format 13 told of it, that is known only of one that names no order.
+func (e *Event) isRemoval() bool {
+	if e.Kind != Moved || e.Notes.Effect != "" {
+		return e.Notes.Effect == NewDose
+	}
+	return e.Movement.Kind == Taken && e.Movement.OrderID == ""
+}
+
+// HappenedAt is when a movement was made, which may be long before it was reported. For any other event it is At.
+func (e *Event) HappenedAt() time.Time {
+	if e.Kind == Moved {
+		return e.OrderedAt
+	}
+	return e.At
+}
+
+// Course returns the prescription that the event is under, or "". A movement's sender may have given any number for that.
+func (e *Event) Course() string {
+	if e.Notes.Effect != "" {
+		return e.Notes.CountedUnder
+	}
+	return e.Prescription
 }
 
 // Why returns the reason of a rejection or a failure, or the kind of an incident or a movement.

@@ -227,6 +227,7 @@ func (q LedgerQuery) lineOf(r *once.Record[order]) (line LedgerLine, isLine bool
 	if o.isMovement() {
 		m := o.asMovement()
 		line.Kind, line.Of, line.Witness, line.Effect, line.At = m.Kind, m.OrderId, m.Witness, effectIn(r.Note("effect")), o.happenedAt().UTC()
+		line.Prescription = m.countedUnder(r.Note(countedUnder))
 	} else if bin.UnmarshalJSON(r.Reply(cabinet)) == nil && bin.Released {
 		line.At, line.Remaining = r.MadeAt(cabinet), &bin.Remaining
 	} else {

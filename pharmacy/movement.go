@@ -26,6 +26,9 @@ const (
 	NoEffect = "none"
 )
 
+// countedUnder is the note that has the prescription of the dose that a movement is, or has come off.
+const countedUnder = "counted_under"
+
 // The kinds of incident that a movement raises.
 const (
 	unknownDose   = "unknown_dose"
@@ -68,21 +71,43 @@ func (m movement) isResentBy(other movement) bool {
 	return m.Kind == other.Kind && m.Witness == other.Witness && m.OrderId == other.OrderId
 }
 
-// receive notes what the plan must claim for the dose that a movement names.
+// receive decides, once, whether a movement names the order or the removal that has its order_id. It does only if the patient
+// and the drug fit. It also notes what the plan must claim for the dose.
 func receive(o *order, arrival once.Arrival[order]) {
-	m := o.asMovement()
-	m.MayRepeat = arrival.MayRepeat
-	if named := arrival.Named; named != nil {
+	m, ids := o.asMovement(), append([]string{o.patient}, arrival.Subject.Linked...)
+	m.MayRepeat, m.LatestDoseMs = arrival.MayRepeat, max(1, m.happenedAt().UnixMilli())
+	if !m.MayRepeat { // The cabinet's clock may be behind the cell's.
+		m.LatestDoseMs += arrival.Ahead.Milliseconds()
+	}
+	switch named := arrival.Named; {
+	case named == nil:
+	case !slices.Contains(ids, named.patient) || named.chartedDrug() != m.chartedDrug():
+		m.IsAnothers = true
+	default:
 		m.Prescriptions, m.Patients = []string{named.prescription}, []string{named.patient}
-		if removal := named.asMovement(); removal.Kind == Taken && m.Kind != Taken {
+		if removal := named.asMovement(); removal.Kind == Taken && m.Kind != Taken && !removal.IsAnothers {
 			m.RemovalsOrderId, m.Prescriptions = removal.OrderId, append(m.Prescriptions, removal.Prescriptions...)
 			m.Patients = append(m.Patients, removal.Patients...)
 		}
 	}
+	if m.mayNameOnlyItsCourse() {
+		m.Linked = ids
+	}
 	o.movement = encodeMovement(m.Movement)
 }
 
-// course is the prescription that a removal counts under. If it gives an order's id for that too, it is any that the order has.
+// isResolved is false of one that format 13 admitted. That may have counted already, and must then read just what it did.
+func (m movement) isResolved() bool { return m.LatestDoseMs != 0 }
+
+// named is the id of the order or the removal that it names, or "".
+func (m movement) named() string {
+	if m.IsAnothers {
+		return ""
+	}
+	return m.OrderId
+}
+
+// course is the prescription that it names. If it gives an order's id for that too, it is any that the order has.
 func (m movement) course() string {
 	if m.prescription != "" && m.prescription == once.SendersID(m.OrderId) && len(m.Prescriptions) > 0 {
 		return cmp.Or(m.Prescriptions[0], m.prescription)
@@ -90,15 +115,25 @@ func (m movement) course() string {
 	return m.prescription
 }
 
+// countedUnder is given a movement's note of that name. It returns the prescription whose doses it has changed or been one of, or "".
+func (m movement) countedUnder(note []byte) string {
+	if !m.isResolved() && m.Kind == Taken {
+		return m.course()
+	}
+	return effectIn(note)
+}
+
 // plan names no lane. A movement can wait without end, and the orders behind it there would release doses that get no entry.
 func (m movement) plan(p *once.Plan) {
-	p.Fact(m.OrderId, m.Kind == Taken)
+	p.Fact(m.named(), m.Kind == Taken)
 	p.About(m.patient)
 	p.Dated(time.Unix(0, m.orderedAtNS))
 	chart.Claim(p, m.patient, m.chartedDrug())
 	courses, patients := m.Prescriptions, m.Patients
 	if m.Kind == Taken {
 		courses, patients = []string{m.course()}, nil
+	} else if m.mayNameOnlyItsCourse() {
+		courses, patients = append([]string{m.course()}, courses...), m.Linked
 	}
 	for _, id := range patients {
 		chart.Claim(p, id, m.chartedDrug())
@@ -108,7 +143,7 @@ func (m movement) plan(p *once.Plan) {
 			prescriptions.Claim(p, id)
 		}
 	}
-	for _, id := range []string{m.OrderId, m.RemovalsOrderId} {
+	for _, id := range []string{m.named(), m.RemovalsOrderId} {
 		if id != "" {
 			accounts.Claim(p, once.SendersID(id))
 		}
@@ -126,18 +161,25 @@ func (m movement) record(t *once.Task) error {
 	}
 
 	// 2. What does it do to the patient's doses?
-	effect, problem := NoEffect, m.misfitTo(t, named)
+	effect, problem, course := NoEffect, m.misfitTo(t, named), ""
+	if named == nil && m.mayNameOnlyItsCourse() {
+		named, problem, err = m.latestDose(t)
+	}
 	switch {
 	case m.Kind == Taken && problem == "" && m.isVeryDose(named):
-		effect, named.account.Reported = SameDose, true
+		effect, course, named.account.Reported = SameDose, named.prescription, true
 		named.save(t)
 	case m.Kind == Taken:
-		effect, problem, err = NewDose, "", m.addDose(t)
-	case problem == "" && (m.Kind == Returned || m.Witness != ""):
-		effect, err = CameOff, m.takeOff(t, named)
+		effect, problem = NewDose, ""
+		course, err = m.addDose(t)
+	case named != nil && problem == "" && (m.Kind == Returned || m.Witness != ""):
+		effect, course, err = CameOff, named.prescription, m.takeOff(t, named)
 	}
 	if err != nil {
 		return err
+	}
+	if course != "" && m.isResolved() {
+		t.Note(countedUnder, course)
 	}
 	t.Note("effect", effect)
 	t.Commit()
@@ -196,31 +238,52 @@ type pastDose struct {
 	admittedAt time.Time
 	drug       listing
 	hasPrice   bool
-	account    *stored.Account
+	// account is nil if the movement has named only the dose's prescription. inDoubt then says that it may have meant another dose.
+	account *stored.Account
+	inDoubt bool
+	// course is zero until it has been read. listed is nil unless that lists the dose.
+	course course
+	listed *stored.Listed
 }
+
+// doseOf returns nil unless the task, which may be nil, has put a dose on a chart that can still be named.
+func doseOf(t *once.Task, past *once.Past[order]) *pastDose {
+	if past == nil || t.AdmittedAt().Sub(past.AdmittedAt) >= accountLasts {
+		return nil
+	}
+	dose := &pastDose{order: past.Request, id: past.ID, at: past.AdmittedAt, admittedAt: past.AdmittedAt}
+	if effectIn(past.Note("effect")) == NewDose {
+		dose.at, dose.prescription = dose.happenedAt(), dose.asMovement().countedUnder(past.Note(countedUnder))
+	} else if !saysReleased(past.Reply(cabinet)) {
+		return nil
+	}
+	dose.hasPrice = dose.drug.UnmarshalJSON(past.Reply(formulary)) == nil
+	return dose
+}
+
+// left is for one that was named by its id.
+func (d *pastDose) left() int64 { return d.quantity - d.account.Off - d.listed.GetUnnamed() }
 
 // namedDose returns nil if there is none. A removal that was an order's dose stands for that.
 func (m movement) namedDose(t *once.Task) (*pastDose, error) {
-	if m.OrderId == "" || m.Kind == Taken && once.IsFact(m.OrderId) {
+	if m.named() == "" || m.Kind == Taken && once.IsFact(m.OrderId) {
 		return nil, nil
 	}
 	past, err := once.EarlierSoFar[order](t, m.OrderId)
 	if past != nil && effectIn(past.Note("effect")) == SameDose {
 		past, err = once.EarlierSoFar[order](t, m.RemovalsOrderId)
 	}
-	if past == nil || t.AdmittedAt().Sub(past.AdmittedAt) >= accountLasts {
+	named := doseOf(t, past)
+	if named == nil {
 		return nil, err
 	}
-	named := &pastDose{order: past.Request, id: past.ID, at: past.AdmittedAt, admittedAt: past.AdmittedAt}
-	if effectIn(past.Note("effect")) == NewDose {
-		named.at, named.prescription = named.happenedAt(), named.asMovement().course()
-	} else if !saysReleased(past.Reply(cabinet)) {
-		return nil, nil
-	}
-	named.hasPrice = named.drug.UnmarshalJSON(past.Reply(formulary)) == nil
 	kept, err := accounts.Tally(t, once.SendersID(named.id))
 	if named.account = kept.Tally; err == nil && named.account.AdmittedMs != past.AdmittedAt.UnixMilli() {
 		named.account = &stored.Account{AdmittedMs: past.AdmittedAt.UnixMilli()}
+	}
+	if err == nil && m.Kind != Taken && m.isResolved() && slices.Contains(m.Prescriptions, named.prescription) {
+		named.course, _, err = m.readCourse(t, named.prescription)
+		named.listed = named.course.listed(named.id, named.admittedAt)
 	}
 	return named, err
 }
@@ -254,12 +317,14 @@ func (d *pastDose) save(t *once.Task) {
 // misfitTo returns why the movement can't be of that dose, or "".
 func (m movement) misfitTo(t *once.Task, named *pastDose) string {
 	switch {
+	case m.IsAnothers:
+		return otherDose
 	case named == nil:
 		return unknownDose
 	case named.chartedDrug() != m.chartedDrug(),
 		named.patient != m.patient && !(slices.Contains(t.Subject().Linked, named.patient) && slices.Contains(m.Patients, named.patient)):
 		return otherDose
-	case m.Kind != Taken && m.quantity > named.quantity-named.account.Off:
+	case m.Kind != Taken && m.quantity > named.left():
 		return overdrawnDose
 	}
 	return ""
@@ -270,31 +335,66 @@ func (m movement) isVeryDose(named *pastDose) bool {
 	return named.cabinet == m.cabinet && named.quantity == m.quantity && !named.account.Reported
 }
 
-func (m movement) addDose(t *once.Task) error {
+// addDose returns the prescription that it counts under, or "".
+func (m movement) addDose(t *once.Task) (id string, _ error) {
 	chart.AddAt(t, m.patient, m.chartedDrug(), m.happenedAt(), m.dose())
-	return changeCourse(t, m.course(), func(c course) { c.add(m.happenedAt()) })
+	c, isAnothers, err := m.readCourse(t, m.course())
+	if err != nil || isAnothers || c.Tally == nil {
+		return "", err
+	}
+	dose := &stored.Listed{Id: t.ID(), AdmittedMs: t.AdmittedAt().UnixMilli(), AtMs: m.happenedAt().UnixMilli(), Quantity: m.quantity}
+	if c.Terms.Terms == nil && c.hasRoom() {
+		dose.Patient, dose.Drug = m.patient, m.chartedDrug()
+	} else {
+		c.add(m.happenedAt())
+	}
+	c.list(dose, t.AdmittedAt())
+	prescriptions.SetTally(t, m.course(), c.Filed, c.Tally)
+	return m.course(), nil
 }
 
 // takeOff gives its line the dose's date and patient, so the two count for just as long, and no unlink parts them.
-func (m movement) takeOff(t *once.Task, named *pastDose) error {
+func (m movement) takeOff(t *once.Task, named *pastDose) (err error) {
 	chart.AddAt(t, named.patient, m.chartedDrug(), named.at, dose{quantity: -m.quantity, of: named.id})
-	named.account.Off += m.quantity
-	if named.save(t); named.account.Off < named.quantity || !slices.Contains(m.Prescriptions, named.prescription) {
-		return nil
+	listed, isWhollyOff := named.listed, false
+	if listed != nil {
+		listed.Off += m.quantity
 	}
-	return changeCourse(t, named.prescription, func(c course) { removeFromCourse(c.Tally, named.at) })
+	if named.account == nil {
+		listed.Unnamed, listed.Movements, listed.InDoubt = listed.Unnamed+m.quantity, append(listed.Movements, t.ID()), listed.InDoubt || named.inDoubt
+		isWhollyOff = listed.Off == listed.Quantity
+	} else {
+		named.account.Off += m.quantity
+		named.save(t)
+		isWhollyOff = named.left() == 0
+	}
+	c := named.course
+	if isWhollyOff && !m.isResolved() && slices.Contains(m.Prescriptions, named.prescription) {
+		c, _, err = m.readCourse(t, named.prescription)
+	}
+	if err != nil || c.Tally == nil {
+		return err
+	}
+	if isWhollyOff && (listed == nil || !isEarly(listed)) {
+		c.remove(named.at, listed.GetInDoubt())
+	}
+	prescriptions.SetTally(t, named.prescription, c.Filed, c.Tally)
+	return nil
 }
 
-// changeCourse does nothing if there is no prescription.
-func changeCourse(t *once.Task, id string, change func(course)) error {
+// readCourse returns one with no tally if the id is empty, or if it is another patient's or drug's prescription. It does not wait for that one's orders.
+func (m movement) readCourse(t *once.Task, id string) (c course, isAnothers bool, err error) {
 	if id == "" {
-		return nil
+		return c, false, nil
 	}
-	terms, termsErr := prescriptions.Terms(t, id)
-	kept, err := prescriptions.Tally(t, id)
-	if err = cmp.Or(termsErr, err); err == nil {
-		change(course{terms, kept})
-		prescriptions.SetTally(t, id, terms, kept.Tally)
+	if c.Filed, err = prescriptions.Terms(t, id); err != nil {
+		return c, false, err
 	}
-	return err
+	if c.Terms.Terms != nil && m.isResolved() && !c.isFor(m.patient, m.chartedDrug()) {
+		return c, true, nil
+	}
+	if c.Tallied, err = prescriptions.Tally(t, id); err == nil {
+		c.judgeEarly(m.patient)
+	}
+	return c, false, err
 }

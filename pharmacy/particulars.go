@@ -20,7 +20,15 @@ const (
 	drugsParticular = particularCount + 1
 )
 
-// allParticulars are those of such a message.
+// particulars of a movement are what it says of the order that it names.
+func (o order) particulars() []string {
+	if o.isMovement() {
+		return allParticulars([]string{o.patient}, Origin{}, "", []string{o.drug})
+	}
+	return particulars(o.patient, o.origin)
+}
+
+// allParticulars are those of a message about an order or a prescription.
 func allParticulars(patients []string, origin Origin, names Names, drugs []string) []string {
 	said := append(particulars(strings.Join(patients, "\n"), origin), strconv.QuoteToASCII(string(names)))
 	if all := strings.Join(drugs, "\n"); all != "" && all == asParticular(all) { // A list that is cut short would rule out too much.

@@ -212,10 +212,11 @@ func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, i
 
 // ShowPrescription returns what a door shows of a reading.
 func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescription, stored.Course]) *Prescription {
-	said, status := r.Terms.Status, statusOf(r.Filed)
+	said, status, c := r.Terms.Status, statusOf(r.Filed), course{r.Filed, r.Tallied}
+	c.judgeEarly("")
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
-		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
+		Doses: dosesIn(r.Tallied) + c.earlyDoses(), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
 		Created: r.Revised && r.Revision == 1,
 	}
 	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {

@@ -54,7 +54,7 @@ var App = &once.App[order]{
 	Match:       matchCancellation,
 	Parents:     order.courses,
 	Contradict:  areOfTwoOrders,
-	Particulars: func(o order) []string { return particulars(o.patient, o.origin) },
+	Particulars: order.particulars,
 
 	Deferred: "released, not yet billed",
 	Recovery: recovery,

@@ -1439,6 +1439,7 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         state: {type: string, enum: [pending, in_doubt, recorded]}
         effect: {$ref: "#/components/schemas/Effect"}
+        counted_under: {type: string, description: "The prescription of the dose that it is, or has come off."}
         cell: {type: string}
         position: {type: integer, format: int64}
         moves: {type: integer, format: int64}
@@ -1769,6 +1770,13 @@ components:
         namespace: {type: string}
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
+        notes:
+          type: object
+          description: What a movement has done, as in its record. An event from before format 14 has none.
+          required: [effect]
+          properties:
+            effect: {$ref: "#/components/schemas/Effect"}
+            counted_under: {$ref: "#/components/schemas/ID"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}

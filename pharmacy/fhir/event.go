@@ -22,8 +22,8 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 		MedicationCodeableConcept: drug(record, settings),
 		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.OrderID}}},
 	}
-	if event.Prescription != "" {
-		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.Prescription}}
+	if id := event.Course(); id != "" {
+		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &id}}
 		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, course)
 	}
 	if event.Override != "" {
@@ -41,8 +41,8 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 	if event.TellsOfADose() {
 		dispense.Status, dispense.Quantity = statuses[pharmacy.Dispensed].dispense, quantity(record)
 	}
-	if event.Kind == pharmacy.Released {
-		dispense.WhenHandedOver = new(event.At.Format(time.RFC3339Nano))
+	if event.TellsOfADose() && !event.Incident.ExtraDose { // An incident may come long after its dose.
+		dispense.WhenHandedOver = new(event.HappenedAt().Format(time.RFC3339Nano))
 	}
 	if note := event.Note(); note != "" {
 		dispense.Note = []r4.Annotation{{Text: note}}

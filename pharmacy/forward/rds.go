@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"time"
 
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
@@ -29,9 +30,11 @@ func facilityOf(hospital string, sites []settings.Site) string {
 	return hospital
 }
 
+func timeOf(t time.Time) er7.Field { return er7.Text(t.UTC().Format("20060102150405.000-0700")) }
+
 // rdsOf returns an RDS^O13 of version 2.5.1. Its amount is 0 unless the event tells of a dose that left.
 func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Vocabulary) []byte {
-	at, amount, control := er7.Text(event.At.UTC().Format("20060102150405.000-0700")), int64(0), controls[event.Kind]
+	at, amount, control := timeOf(event.At), int64(0), controls[event.Kind]
 	if event.TellsOfADose() {
 		amount, control = event.Quantity, controls[pharmacy.Released]
 	}
@@ -58,9 +61,9 @@ func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Voc
 	}
 	add("ORC", map[int]er7.Field{
 		1: er7.Text(cmp.Or(control[0], "SC")), 2: er7.Text(event.OrderID), 3: er7.Text(event.Override), 5: er7.Text(control[1]),
-		8: er7.Text(event.Prescription), 9: at, 16: er7.Text(event.Why()), 18: er7.Text(event.Cabinet),
+		8: er7.Text(event.Course()), 9: at, 16: er7.Text(event.Why()), 18: er7.Text(event.Cabinet),
 	})
-	add("RXD", map[int]er7.Field{1: "1", 2: er7.Text(cmp.Or(event.Drug, "UNK")), 3: at, 4: er7.Text(strconv.FormatInt(amount, 10)), 7: er7.Text(event.OrderID)})
+	add("RXD", map[int]er7.Field{1: "1", 2: er7.Text(cmp.Or(event.Drug, "UNK")), 3: timeOf(event.HappenedAt()), 4: er7.Text(strconv.FormatInt(amount, 10)), 7: er7.Text(event.OrderID)})
 	if note := event.Note(); note != "" {
 		add("NTE", map[int]er7.Field{1: "1", 3: er7.Text(note)})
 	}

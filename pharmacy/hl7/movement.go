@@ -56,9 +56,7 @@ func (r *reading) readNumbersOf(m *pharmacy.Movement) {
 	}
 	m.OrderID, m.ID = r.first(named).text(), r.first(own).text()
 	r.order.OrderID = m.ID
-	if m.Kind == pharmacy.Taken {
-		m.Prescription = cmp.Or(r.first(parent).text(), m.OrderID)
-	}
+	m.Prescription = cmp.Or(r.first(parent).text(), m.OrderID)
 	if zpm, _ := r.scope.Find("ZPM"); m.ID == "" && m.Kind != "" {
 		m.ID = intake.NameFor(zpm.Without(), r.first("RQD-2").text(), r.first("RQD-5").text(), r.first("PV1-3").text(), m.Patient, m.OrderID, m.At)
 	}

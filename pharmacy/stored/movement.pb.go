@@ -36,7 +36,13 @@ type Movement struct {
 	// See once.Arrival.
 	MayRepeat bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// The ids under which the dose that it names may be charted.
-	Patients      []string `protobuf:"bytes,660,rep,name=patients,proto3" json:"patients,omitempty"`
+	Patients []string `protobuf:"bytes,660,rep,name=patients,proto3" json:"patients,omitempty"`
+	// The order or the removal that has its order_id is another patient's or drug's, so it does not name that one.
+	IsAnothers bool `protobuf:"varint,7,opt,name=is_anothers,json=isAnothers,proto3" json:"is_anothers,omitempty"`
+	// The latest that a dose which it comes off can be. It is zero in a movement of format 13.
+	LatestDoseMs int64 `protobuf:"varint,8,opt,name=latest_dose_ms,json=latestDoseMs,proto3" json:"latest_dose_ms,omitempty"`
+	// All of its patient's ids, if it may name only a prescription.
+	Linked        []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +126,27 @@ func (x *Movement) GetPatients() []string {
 	return nil
 }
 
+func (x *Movement) GetIsAnothers() bool {
+	if x != nil {
+		return x.IsAnothers
+	}
+	return false
+}
+
+func (x *Movement) GetLatestDoseMs() int64 {
+	if x != nil {
+		return x.LatestDoseMs
+	}
+	return 0
+}
+
+func (x *Movement) GetLinked() []string {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
 // Account is what movements have said of one dose.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +215,7 @@ var File_movement_proto protoreflect.FileDescriptor
 
 const file_movement_proto_rawDesc = "" +
 	"\n" +
-	"\x0emovement.proto\x12\bpharmacy\"\xe1\x01\n" +
+	"\x0emovement.proto\x12\bpharmacy\"\xc0\x02\n" +
 	"\bMovement\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12\x19\n" +
@@ -197,7 +224,11 @@ const file_movement_proto_rawDesc = "" +
 	"\rprescriptions\x18\x05 \x03(\tR\rprescriptions\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\x06 \x01(\bR\tmayRepeat\x12\x1b\n" +
-	"\bpatients\x18\x94\x05 \x03(\tR\bpatients\"X\n" +
+	"\bpatients\x18\x94\x05 \x03(\tR\bpatients\x12\x1f\n" +
+	"\vis_anothers\x18\a \x01(\bR\n" +
+	"isAnothers\x12$\n" +
+	"\x0elatest_dose_ms\x18\b \x01(\x03R\flatestDoseMs\x12\x16\n" +
+	"\x06linked\x18\t \x03(\tR\x06linked\"X\n" +
 	"\aAccount\x12\x1f\n" +
 	"\vadmitted_ms\x18\x01 \x01(\x03R\n" +
 	"admittedMs\x12\x10\n" +

@@ -55,6 +55,30 @@ func (m *Movement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if len(m.Linked) > 0 {
+		for iNdEx := len(m.Linked) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Linked[iNdEx])
+			copy(dAtA[i:], m.Linked[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Linked[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if m.LatestDoseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestDoseMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsAnothers {
+		i--
+		if m.IsAnothers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MayRepeat {
 		i--
 		if m.MayRepeat {
@@ -183,6 +207,18 @@ func (m *Movement) SizeVT() (n int) {
 	}
 	if m.MayRepeat {
 		n += 2
+	}
+	if m.IsAnothers {
+		n += 2
+	}
+	if m.LatestDoseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestDoseMs))
+	}
+	if len(m.Linked) > 0 {
+		for _, s := range m.Linked {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Patients) > 0 {
 		for _, s := range m.Patients {
@@ -442,6 +478,81 @@ func (m *Movement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnothers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnothers = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestDoseMs", wireType)
+			}
+			m.LatestDoseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestDoseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Linked", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Linked = append(m.Linked, stringValue)
+			iNdEx = postIndex
 		case 660:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Patients", wireType)

@@ -554,7 +554,11 @@ type Course struct {
 	// When the latest few were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
-	Accepted      []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	// pharmacy/coursedoses.go explains these.
+	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
+	// How many doses have come off and left their times.
+	Doubted       int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +614,141 @@ func (x *Course) GetAccepted() []string {
 	return nil
 }
 
+func (x *Course) GetListed() []*Listed {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Course) GetDoubted() int64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return 0
+}
+
+// Listed is one dose of a course.
+type Listed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When its task was admitted, and when it began to count.
+	AdmittedMs int64 `protobuf:"varint,2,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	AtMs       int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Quantity   int64 `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// How much has come off it, and how much of that by the movements that named only the prescription.
+	Off       int64    `protobuf:"varint,5,opt,name=off,proto3" json:"off,omitempty"`
+	Unnamed   int64    `protobuf:"varint,6,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Movements []string `protobuf:"bytes,7,rep,name=movements,proto3" json:"movements,omitempty"`
+	// One of those may have meant another dose.
+	InDoubt bool `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Only a removal that waits for the terms has these.
+	Patient       string `protobuf:"bytes,9,opt,name=patient,proto3" json:"patient,omitempty"`
+	Drug          string `protobuf:"bytes,10,opt,name=drug,proto3" json:"drug,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listed) Reset() {
+	*x = Listed{}
+	mi := &file_prescription_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listed) ProtoMessage() {}
+
+func (x *Listed) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listed.ProtoReflect.Descriptor instead.
+func (*Listed) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Listed) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Listed) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
+func (x *Listed) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Listed) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Listed) GetOff() int64 {
+	if x != nil {
+		return x.Off
+	}
+	return 0
+}
+
+func (x *Listed) GetUnnamed() int64 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return 0
+}
+
+func (x *Listed) GetMovements() []string {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *Listed) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Listed) GetPatient() string {
+	if x != nil {
+		return x.Patient
+	}
+	return ""
+}
+
+func (x *Listed) GetDrug() string {
+	if x != nil {
+		return x.Drug
+	}
+	return ""
+}
+
 var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
@@ -659,11 +798,26 @@ const file_prescription_proto_rawDesc = "" +
 	"\aSTOPPED\x10\x02\",\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"W\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\x9b\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
-	"\baccepted\x18\x03 \x03(\tR\bacceptedB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
+	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\x03R\adoubted\"\xfd\x01\n" +
+	"\x06Listed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +
+	"admittedMs\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x1a\n" +
+	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x10\n" +
+	"\x03off\x18\x05 \x01(\x03R\x03off\x12\x18\n" +
+	"\aunnamed\x18\x06 \x01(\x03R\aunnamed\x12\x1c\n" +
+	"\tmovements\x18\a \x03(\tR\tmovements\x12\x19\n" +
+	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x18\n" +
+	"\apatient\x18\t \x01(\tR\apatient\x12\x12\n" +
+	"\x04drug\x18\n" +
+	" \x01(\tR\x04drugB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (
 	file_prescription_proto_rawDescOnce sync.Once
@@ -678,7 +832,7 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
@@ -688,6 +842,7 @@ var file_prescription_proto_goTypes = []any{
 	(*Status)(nil),       // 5: pharmacy.Status
 	(*Moment)(nil),       // 6: pharmacy.Moment
 	(*Course)(nil),       // 7: pharmacy.Course
+	(*Listed)(nil),       // 8: pharmacy.Listed
 }
 var file_prescription_proto_depIdxs = []int32{
 	3,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
@@ -701,11 +856,12 @@ var file_prescription_proto_depIdxs = []int32{
 	6,  // 8: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
 	0,  // 9: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
 	6,  // 10: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 11: pharmacy.Course.listed:type_name -> pharmacy.Listed
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -719,7 +875,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

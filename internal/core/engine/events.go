@@ -7,13 +7,13 @@ import (
 )
 
 // tell gives a task its one event, once it has committed or else as it ends.
-func (t liveTask) tell() {
+func (t liveTask) tell(notes []byte) {
 	if t.EventMs != 0 {
 		return
 	}
 	task := events.Task{
 		Tenant: t.tenantName(), ID: t.id(), Request: t.request(), AdmittedMS: t.AdmittedMs, Cell: *t.engine.names.At(t.cell), Number: t.Admission,
-		Committed: t.Committed, Result: t.result(), Reason: t.text(t.outcome.reason), IsFact: callid.IsFact(t.id()),
+		Committed: t.Committed, Result: t.result(), Reason: t.text(t.outcome.reason), IsFact: callid.IsFact(t.id()), Notes: notes,
 	}
 	for i, named := 0, false; i < len(t.calls()) && !named; i++ {
 		if c := t.call(i); c.Stage == wire.Call_ANSWERED {
@@ -37,7 +37,7 @@ func datesOf(rules Rules) func(request []byte) int64 {
 // markEnded is the only way for a task to get an end, so none has one without its event.
 func (t liveTask) markEnded() {
 	t.EndedMs = t.engine.state.NowMs
-	t.tell()
+	t.tell(t.notes())
 }
 
 // EventStanding goes with the Entries of a view of this same moment.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/waiting"
@@ -30,15 +31,16 @@ func (e *Engine) receiveFact(tenant string, program Program) (request []byte) {
 		named = e.cancellable(tenant, plan.Names)
 	}
 	forgottenMS := max(e.ages.ForgottenMS(tenant), e.ages.PassedOverMS(tenant), e.ages.LostUntilMS(tenant))
-	return program.Receive(named.Request, forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS))
+	mayRepeat := forgottenMS != 0 && (plan.Undated || plan.DatedNS <= forgottenMS*ondisk.NsPerMS)
+	return program.Receive(identity.Arrival{Named: named.Request, MayRepeat: mayRepeat, Subject: e.subjects.Standing(tenant, plan.Subject), AheadMS: e.state.Settings.GetAheadMs()})
 }
 
 // beginFact ends its admission.
-func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan) {
+func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan, particulars []string) {
 	t.takePosition()
 	t.Committed = true
 	if e := t.engine; plan.Supersedes && plan.Names != "" && !callid.IsFact(plan.Names) {
-		e.stop(e.cancellable(admit.Tenant, strings.Clone(plan.Names)), &wire.Cancel{By: admit.By, Door: admit.Door, Why: admit.Id + " has taken its place"})
+		e.stop(e.cancellable(admit.Tenant, strings.Clone(plan.Names)), identity.Bar(admit.By, admit.Door, admit.Id, particulars))
 	}
 }
 

@@ -43,7 +43,7 @@ func (e *Engine) revise(r *wire.Revise) Receipt {
 			return Receipt{Refusal: Taken}
 		}
 		if task.Request == nil && r.Bars {
-			e.stop(task, &wire.Cancel{By: r.By, Door: r.Door, Why: docket.TrailID(change.Claim) + " has taken its place", Particulars: r.Particulars, Bars: true})
+			e.stop(task, identity.Bar(r.By, r.Door, docket.TrailID(change.Claim), r.Particulars))
 		}
 	}
 	return Receipt{Record: wire.Marshal(e.makeChange(r, change))}

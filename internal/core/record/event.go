@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -43,7 +44,7 @@ func TaskOfEvent(kept *wire.TenantEvent) (id string, request []byte) {
 	return id, kept.Incident.Request
 }
 
-// ShowEvent returns, as JSON, an Event of that cell with its task's request.
+// ShowEvent returns, as JSON, an Event of that cell with its task's request. A fact's has its notes too.
 func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.TenantEvent) (_ json.RawMessage, err error) {
 	id, request := TaskOfEvent(kept)
 	shown := Event{Kind: KindOfEvent(definition, kept), At: time.UnixMilli(kept.AtMs).UTC(), Reason: kept.Reason}
@@ -63,7 +64,11 @@ func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.Tenan
 			return nil, err
 		}
 	}
-	return WithRequest(definition, shown, tenant, id, request)
+	event, err := WithRequest(definition, shown, tenant, id, request)
+	if err != nil || len(kept.Notes) == 0 {
+		return event, err
+	}
+	return fmt.Appendf(event[:len(event)-1], `,"notes":{%s}}`, kept.Notes), nil
 }
 
 // eventID is made only of what a move and a restore keep. Its 20 letters and digits fit other protocols' ids.

@@ -36,7 +36,9 @@ type TenantEvent struct {
 	// Where it was first told, if this is a copy.
 	Origin *LogSlot `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Tells this use of the task's id from any other. It is zero in an event of format 13.
-	Use           uint64 `protobuf:"fixed64,11,opt,name=use,proto3" json:"use,omitempty"`
+	Use uint64 `protobuf:"fixed64,11,opt,name=use,proto3" json:"use,omitempty"`
+	// Those of a fact, as in its Task. An event of format 13 has none.
+	Notes         []byte `protobuf:"bytes,12,opt,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *TenantEvent) GetUse() uint64 {
 		return x.Use
 	}
 	return 0
+}
+
+func (x *TenantEvent) GetNotes() []byte {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
 }
 
 // A LogSlot is a slot of one cell's log of entries, under the name that the log has between two restores.
@@ -401,7 +410,7 @@ var File_events_proto protoreflect.FileDescriptor
 
 const file_events_proto_rawDesc = "" +
 	"\n" +
-	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xf9\x01\n" +
+	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\x8f\x02\n" +
 	"\vTenantEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x16\n" +
@@ -411,7 +420,8 @@ const file_events_proto_rawDesc = "" +
 	"\bincident\x18\b \x01(\v2\x11.unidose.IncidentR\bincident\x12(\n" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x10.unidose.LogSlotR\x06origin\x12\x10\n" +
-	"\x03use\x18\v \x01(\x06R\x03useJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\x03use\x18\v \x01(\x06R\x03use\x12\x14\n" +
+	"\x05notes\x18\f \x01(\fR\x05notesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"/\n" +
 	"\aLogSlot\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x12\n" +

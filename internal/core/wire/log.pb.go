@@ -1595,8 +1595,8 @@ type Cancel struct {
 	Namesake *Revise `protobuf:"bytes,600,opt,name=namesake,proto3" json:"namesake,omitempty"`
 	// Its message does not say that it is a task's.
 	DocketFirst bool `protobuf:"varint,601,opt,name=docket_first,json=docketFirst,proto3" json:"docket_first,omitempty"`
-	// It is a bar, which only the engine makes.
-	Bars          bool `protobuf:"varint,602,opt,name=bars,proto3" json:"bars,omitempty"`
+	// Unless nil, it is only that. No client sends one.
+	Bar           *Bar `protobuf:"bytes,602,opt,name=bar,proto3" json:"bar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1722,11 +1722,11 @@ func (x *Cancel) GetDocketFirst() bool {
 	return false
 }
 
-func (x *Cancel) GetBars() bool {
+func (x *Cancel) GetBar() *Bar {
 	if x != nil {
-		return x.Bars
+		return x.Bar
 	}
-	return false
+	return nil
 }
 
 // Withdrawn is the record in the receipt of a Cancel that has a namesake. It has each part that the Cancel meant.
@@ -3099,7 +3099,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\xfe\x02\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\x8a\x03\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -3113,8 +3113,8 @@ const file_log_proto_rawDesc = "" +
 	"\aread_by\x18u \x01(\aR\x06readBy\x12\x19\n" +
 	"\bknown_as\x18v \x03(\tR\aknownAs\x12,\n" +
 	"\bnamesake\x18\xd8\x04 \x01(\v2\x0f.unidose.ReviseR\bnamesake\x12\"\n" +
-	"\fdocket_first\x18\xd9\x04 \x01(\bR\vdocketFirst\x12\x13\n" +
-	"\x04bars\x18\xda\x04 \x01(\bR\x04barsJ\x04\b\a\x10\b\"O\n" +
+	"\fdocket_first\x18\xd9\x04 \x01(\bR\vdocketFirst\x12\x1f\n" +
+	"\x03bar\x18\xda\x04 \x01(\v2\f.unidose.BarR\x03barJ\x04\b\a\x10\b\"O\n" +
 	"\tWithdrawn\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\fR\x04task\x12.\n" +
 	"\x06docket\x18\x02 \x01(\v2\x16.unidose.DocketReadingR\x06docket\"\x96\x01\n" +
@@ -3288,7 +3288,8 @@ var file_log_proto_goTypes = []any{
 	(*Revocations)(nil),     // 40: unidose.Revocations
 	(*Tokens)(nil),          // 41: unidose.Tokens
 	(*Raise)(nil),           // 42: unidose.Raise
-	(*DocketReading)(nil),   // 43: unidose.DocketReading
+	(*Bar)(nil),             // 43: unidose.Bar
+	(*DocketReading)(nil),   // 44: unidose.DocketReading
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -3334,16 +3335,17 @@ var file_log_proto_depIdxs = []int32{
 	31, // 40: unidose.Act.move:type_name -> unidose.MoveStep
 	34, // 41: unidose.Act.replay:type_name -> unidose.ReplayStep
 	37, // 42: unidose.Cancel.namesake:type_name -> unidose.Revise
-	43, // 43: unidose.Withdrawn.docket:type_name -> unidose.DocketReading
-	15, // 44: unidose.Override.consents:type_name -> unidose.Consent
-	20, // 45: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	23, // 46: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
-	17, // 47: unidose.Resolve.reply:type_name -> unidose.Reply
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	43, // 43: unidose.Cancel.bar:type_name -> unidose.Bar
+	44, // 44: unidose.Withdrawn.docket:type_name -> unidose.DocketReading
+	15, // 45: unidose.Override.consents:type_name -> unidose.Consent
+	20, // 46: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	23, // 47: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	17, // 48: unidose.Resolve.reply:type_name -> unidose.Reply
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

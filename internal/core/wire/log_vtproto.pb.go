@@ -1229,7 +1229,7 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 	if this.DocketFirst != that.DocketFirst {
 		return false
 	}
-	if this.Bars != that.Bars {
+	if !this.Bar.EqualVT(that.Bar) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3151,17 +3151,17 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Bars {
-		i--
-		if m.Bars {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.Bar != nil {
+		size, err := m.Bar.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x25
 		i--
-		dAtA[i] = 0xd0
+		dAtA[i] = 0xd2
 	}
 	if m.DocketFirst {
 		i--
@@ -5186,8 +5186,9 @@ func (m *Cancel) SizeVT() (n int) {
 	if m.DocketFirst {
 		n += 3
 	}
-	if m.Bars {
-		n += 3
+	if m.Bar != nil {
+		l = m.Bar.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9381,10 +9382,10 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DocketFirst = bool(v != 0)
 		case 602:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bars", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bar", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9394,12 +9395,28 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Bars = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Bar == nil {
+				m.Bar = &Bar{}
+			}
+			if err := m.Bar.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -179,11 +180,11 @@ func (p admittedProgram) Date(nowMS int64) []byte {
 }
 
 // Receive implements engine.Program.
-func (p admittedProgram) Receive(named []byte, mayRepeat bool) []byte {
+func (p admittedProgram) Receive(known identity.Arrival) []byte {
 	if p.rules.stamped {
 		return nil
 	}
-	return p.Program.Receive(named, mayRepeat)
+	return p.Program.Receive(known)
 }
 
 // Run implements engine.Program.

@@ -10,6 +10,7 @@
 package events
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -37,6 +38,8 @@ type Task struct {
 	Cell   string
 	Number uint64
 	IsFact bool
+	// Notes may end in a comma. Only a fact's are kept, since only they say what it has done.
+	Notes []byte
 }
 
 // A Log is a cell's events.
@@ -88,7 +91,9 @@ func (l *Log) Tell(task *Task) (atMS int64) {
 	if !task.Committed && (task.Result == planning.Rejected || task.Result == planning.Failed || task.Result == planning.Unexplained) {
 		m = m.Text(3, task.Result).Text(4, task.Reason)
 	}
-	l.value = m.Int(5, atMS).Fixed64(11, l.useOf(task))
+	if l.value = m.Int(5, atMS).Fixed64(11, l.useOf(task)); task.IsFact {
+		l.value = wire.Message(l.value).Bytes(12, bytes.TrimSuffix(task.Notes, []byte(",")))
+	}
 	l.tell(task.Tenant, l.value, atMS)
 	return max(atMS, 1)
 }

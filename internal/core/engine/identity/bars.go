@@ -2,6 +2,7 @@ package identity
 
 import (
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
@@ -13,11 +14,20 @@ import (
 // maxBars bounds those under one id. Any more bar it for every request.
 const maxBars = 16
 
+// Bar returns one for the task with those particulars, whose place the named fact or docket has taken.
+func Bar(by, door, name string, particulars []string) *wire.Cancel {
+	bar := &wire.Bar{}
+	for _, particular := range particulars {
+		bar.Particulars = append(bar.Particulars, strings.Clone(particular)) // A task in flight keeps it.
+	}
+	return &wire.Cancel{By: by, Door: door, Why: name + " has taken its place", Bar: bar}
+}
+
 // Sign returns what a first cancellation leaves with its task.
 func Sign(cancel *wire.Cancel, by string, atMS int64) *wire.Signature {
 	signature := &wire.Signature{By: by, Why: cancel.Why, AtMs: atMS, Holds: cancel.Holds}
-	if cancel.Bars {
-		signature.Bars = []*wire.Bar{{Particulars: cancel.Particulars}}
+	if cancel.Bar != nil {
+		signature.Bars = []*wire.Bar{cancel.Bar}
 	}
 	return signature
 }
@@ -26,16 +36,16 @@ func Sign(cancel *wire.Cancel, by string, atMS int64) *wire.Signature {
 func Again(first *wire.Signature, cancel *wire.Cancel) *wire.Signature {
 	again := &wire.Signature{By: first.By, Why: first.Why, AtMs: first.AtMs, Holds: first.Holds, Bars: first.Bars}
 	isListed := func(bar *wire.Bar) bool {
-		return len(bar.Particulars) == 0 || slices.Equal(bar.Particulars, cancel.Particulars)
+		return len(bar.Particulars) == 0 || slices.Equal(bar.Particulars, cancel.Bar.Particulars)
 	}
 	switch {
-	case !cancel.Bars:
+	case cancel.Bar == nil:
 		again.Holds, again.Bars = cancel.Holds && !StopsChildren(first), nil
 	case len(first.Bars) == 0, slices.ContainsFunc(first.Bars, isListed):
 	case len(first.Bars) == maxBars:
 		again.Bars = []*wire.Bar{{}}
 	default:
-		again.Bars = append(slices.Clone(first.Bars), &wire.Bar{Particulars: cancel.Particulars})
+		again.Bars = append(slices.Clone(first.Bars), cancel.Bar)
 	}
 	return again
 }

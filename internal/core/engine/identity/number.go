@@ -126,3 +126,13 @@ func OtherNames(cancel *wire.Cancel, task *wire.Task, most int) []string {
 	}
 	return cancel.KnownAs[:min(len(cancel.KnownAs), most)]
 }
+
+// An Arrival is what the rules are told of a new fact, so that they can decide once what its id names.
+type Arrival struct {
+	// Named is the request of the task that has the id which its plan names, if there is one.
+	Named     []byte
+	MayRepeat bool
+	// Subject is the standing of its own, and may be nil.
+	Subject *wire.Subject
+	AheadMS int64
+}
