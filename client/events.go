@@ -29,6 +29,7 @@ type Event struct {
 type EventNotes struct {
 	Effect       string `json:"effect"`
 	CountedUnder string `json:"counted_under,omitempty"`
+	Dose         string `json:"dose,omitempty"`
 }
 
 // EventMovement has the parts of a Movement that an Order lacks.

@@ -44,6 +44,9 @@ type MovementRecord struct {
 	State string `json:"state"`
 	// Effect is new_dose, same_dose, came_off or none. It is empty while the movement waits for an order's cabinet call.
 	Effect string `json:"effect,omitempty"`
+	// CountedUnder is the prescription of the dose that it is, or has come off. Dose is the id of that dose, if it named only the prescription.
+	CountedUnder string `json:"counted_under,omitempty"`
+	Dose         string `json:"dose,omitempty"`
 	// Raised has the kind of each incident that it has raised.
 	Raised []string `json:"raised,omitempty"`
 }

@@ -26,8 +26,8 @@ const (
 	NoEffect = "none"
 )
 
-// countedUnder is the note that has the prescription of the dose that a movement is, or has come off.
-const countedUnder = "counted_under"
+// These notes are explained in MovementRecord.
+const countedUnder, foundDose = "counted_under", "dose"
 
 // The kinds of incident that a movement raises.
 const (
@@ -180,6 +180,9 @@ func (m movement) record(t *once.Task) error {
 	}
 	if course != "" && m.isResolved() {
 		t.Note(countedUnder, course)
+	}
+	if effect == CameOff && named.account == nil {
+		t.Note(foundDose, named.id)
 	}
 	t.Note("effect", effect)
 	t.Commit()

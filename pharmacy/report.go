@@ -44,13 +44,15 @@ type MovementRecord struct {
 	// Effect is NewDose, SameDose, CameOff or NoEffect. It is empty while the movement waits for an order's cabinet call.
 	Effect string `json:"effect,omitempty"`
 	// CountedUnder is the prescription of the dose that it is, or has come off, if there is one.
-	CountedUnder string                     `json:"counted_under,omitempty"`
-	Cell         string                     `json:"cell"`
-	Position     uint64                     `json:"position"`
-	Moves        uint64                     `json:"moves,omitempty"`
-	AdmittedAt   time.Time                  `json:"admitted_at"`
-	PlacedBy     string                     `json:"placed_by,omitempty"`
-	Replies      map[string]json.RawMessage `json:"replies"`
+	CountedUnder string `json:"counted_under,omitempty"`
+	// Dose is the id of the one that it has come off, if it named only that one's prescription.
+	Dose       string                     `json:"dose,omitempty"`
+	Cell       string                     `json:"cell"`
+	Position   uint64                     `json:"position"`
+	Moves      uint64                     `json:"moves,omitempty"`
+	AdmittedAt time.Time                  `json:"admitted_at"`
+	PlacedBy   string                     `json:"placed_by,omitempty"`
+	Replies    map[string]json.RawMessage `json:"replies"`
 	// Raised has the kind of each incident that it has raised.
 	Raised []string `json:"raised,omitempty"`
 	// Created is as in a Record.
@@ -148,7 +150,7 @@ func showMovement(r *once.Record[order]) *MovementRecord {
 	shown := &MovementRecord{
 		Movement: Movement{r.Tenant, strings.TrimSuffix(r.ID, once.FactID("")), m.Kind, m.patient, m.cabinet, m.drug, m.quantity, m.orderedAt, m.by, m.Witness, m.OrderId, m.prescription},
 		State:    r.State, Effect: effectIn(r.Note("effect")), Cell: r.Cell, Position: r.Position, Moves: r.Moves, AdmittedAt: r.AdmittedAt, PlacedBy: r.PlacedBy,
-		Replies: map[string]json.RawMessage{}, Raised: r.Raised, Created: r.Created, CountedUnder: m.countedUnder(r.Note(countedUnder)),
+		Replies: map[string]json.RawMessage{}, Raised: r.Raised, Created: r.Created, CountedUnder: m.countedUnder(r.Note(countedUnder)), Dose: effectIn(r.Note(foundDose)),
 	}
 	for _, call := range []once.AnyCall{formulary, billing, register} {
 		if reply := r.Reply(call); len(reply) > 0 {

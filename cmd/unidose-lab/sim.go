@@ -20,7 +20,7 @@ func newSimCommand() *cobra.Command {
 		first                           uint64
 		seeds, maxFailures              int
 		trace, crowd, prescribing, ward bool
-		visits                          bool
+		visits, numbers                 bool
 		oraclePath                      string
 	)
 	command := &cobra.Command{
@@ -59,6 +59,9 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 			if visits {
 				load = pharmacysim.Visits
 			}
+			if numbers {
+				load = pharmacysim.Numbers
+			}
 			play := func(seed uint64) sim.Result {
 				result := run(load, seed, story)
 				if oraclePath != "" {
@@ -82,6 +85,7 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 	flags.BoolVar(&prescribing, "prescribing", false, "put most orders under prescriptions, which change meanwhile")
 	flags.BoolVar(&ward, "ward", false, "add links, discharges and movements to --prescribing")
 	flags.BoolVar(&visits, "visits", false, "add visits, deaths and prescriptions that start later to --ward")
+	flags.BoolVar(&numbers, "numbers", false, "give the prescriptions of --ward the numbers of orders")
 	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command

@@ -1440,6 +1440,7 @@ components:
         state: {type: string, enum: [pending, in_doubt, recorded]}
         effect: {$ref: "#/components/schemas/Effect"}
         counted_under: {type: string, description: "The prescription of the dose that it is, or has come off."}
+        dose: {type: string, description: "The dose that it has come off, if it named only that one's prescription."}
         cell: {type: string}
         position: {type: integer, format: int64}
         moves: {type: integer, format: int64}
@@ -1518,6 +1519,8 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
         effect: {$ref: "#/components/schemas/Effect"}
+        counted_under: {$ref: "#/components/schemas/ID"}
+        dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
@@ -1777,6 +1780,7 @@ components:
           properties:
             effect: {$ref: "#/components/schemas/Effect"}
             counted_under: {$ref: "#/components/schemas/ID"}
+            dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}

@@ -67,6 +67,9 @@ type record struct {
 	Movement json.RawMessage `json:"movement"`
 	At       string          `json:"at"`
 	Effect   string          `json:"effect"`
+	// Dose is the one that it has come off, if it named only that one's prescription.
+	CountedUnder string `json:"counted_under"`
+	Dose         string `json:"dose"`
 }
 
 type rejection struct {

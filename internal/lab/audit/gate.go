@@ -60,7 +60,7 @@ func (h *hospital) gatesOf(o *order, ids kin) (gates []gate) {
 			h.found.add(Serial, "misplaced_change", "its prescription's changes claim places around it that real time rules out", o)
 		}
 		for _, s := range standings {
-			if g := l.gateOf(o, s, ids, h.discharged(l, period{o.sentUS, o.endedUS})); !slices.Contains(gates, g) {
+			if g := h.gateOf(l, o, s, ids, h.discharged(l, period{o.sentUS, o.endedUS})); !slices.Contains(gates, g) {
 				gates = append(gates, g)
 			}
 		}
@@ -92,7 +92,7 @@ func (p *prescription) viewAt(o *order) *view {
 	return last
 }
 
-func (p *life) gateOf(o *order, s standing, ids kin, discharged certainty) gate {
+func (h *hospital) gateOf(p *life, o *order, s standing, ids kin, discharged certainty) gate {
 	terms := s.terms
 	if terms == nil || s.status != active || ids[terms.Patient] == no || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
 		return gate{unprescribed: yes}
@@ -110,6 +110,7 @@ func (p *life) gateOf(o *order, s standing, ids kin, discharged certainty) gate 
 		counts, from := min(precedes(dose, o), p.counts(dose), dose.remains(before(o))), dose.countsFrom()
 		released[counts]++
 		if apart := (period{o.admitted.fromUS - from.toUS, o.admitted.toUS - from.fromUS}); gapUS > 0 {
+			counts = max(counts, min(p.counts(dose), h.keepsItsTime(dose, o)))
 			g.tooSoon = max(g.tooSoon, min(counts, apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
 		}
 	}

@@ -123,9 +123,9 @@ func (h *hospital) check() {
 		if o.isDose() != no {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}
-		if course := h.course(o); course != "" {
-			h.prescription(course).add(o)
-		}
+		h.fileUnder(o)
+	}
+	for _, o := range h.orders {
 		if o.isMovement() {
 			h.fileMovement(o)
 		}
@@ -138,6 +138,7 @@ func (h *hospital) check() {
 		if o.isMovement() {
 			h.checkMovementsCalls(o)
 			h.checkEffect(o)
+			h.checkCourse(o)
 			continue
 		}
 		h.checkCalls(o)

@@ -105,7 +105,7 @@ func (p *prescription) mayEndUS(sinceUS int64) int64 {
 // counts says whether a dose was released since this life began.
 func (p *life) counts(dose *order) certainty {
 	switch {
-	case dose.sentUS >= p.fromUS:
+	case dose.sentUS >= p.fromUS && !slices.Contains(p.unsure, dose):
 		return yes
 	case dose.endedUS < p.fromUS:
 		return no

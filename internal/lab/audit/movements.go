@@ -44,10 +44,8 @@ func (r *record) asOrder() error {
 }
 
 func (o *order) effect() string {
-	for _, a := range o.answers {
-		if a.record != nil && a.record.Effect != "" {
-			return a.record.Effect
-		}
+	if r := o.resolved(); r != nil {
+		return r.Effect
 	}
 	return ""
 }
@@ -59,7 +57,7 @@ func (o *order) has(effect string) certainty {
 		return certainly(o.effect() == effect)
 	case o.sentUS == never, (o.fields.Kind == taken) == (effect == cameOff):
 		return no
-	case o.record != nil && o.fields.Of == "":
+	case o.record != nil && o.fields.Of == "" && !o.mayNameOnlyAPrescription():
 		return certainly(effect == newDose)
 	}
 	return maybe
@@ -82,19 +80,11 @@ func (o *order) countsFrom() period {
 	return period{us, us}
 }
 
-// course is the prescription that it counts under. A removal may give an order's id for that.
-func (h *hospital) course(o *order) string {
-	if o.isMovement() && o.fields.Kind != taken {
-		return ""
-	}
-	if named := h.byID[o.fields.Of]; o.isMovement() && o.fields.Prescription == o.fields.Of && named != nil && named.endedUS < o.sentUS {
-		return cmp.Or(named.fields.Prescription, o.fields.Prescription)
-	}
-	return o.fields.Prescription
-}
-
 // named returns the order or the removal whose dose a movement names, or nil.
 func (h *hospital) named(m *order) *order {
+	if r := m.resolved(); r != nil && r.Dose != "" {
+		return h.byID[r.Dose]
+	}
 	named := h.byID[m.fields.Of]
 	if named != nil && named.isMovement() && m.fields.Kind == taken {
 		return nil
@@ -110,6 +100,11 @@ func (h *hospital) named(m *order) *order {
 
 // fileMovement follows the summing up of all orders.
 func (h *hospital) fileMovement(m *order) {
+	for _, dose := range h.dosesOfItsCourse(m) {
+		if m.resolved() == nil && dose != h.named(m) {
+			dose.movements = append(dose.movements, m)
+		}
+	}
 	if named := h.named(m); named != nil {
 		named.movements = append(named.movements, m)
 		if order := h.named(named); named.isMovement() && named.effect() == "" && order != nil {
@@ -150,6 +145,10 @@ func (h *hospital) checkEffect(m *order) {
 		h.found.add(NoGuess, "movement_not_recorded", "it ended as "+m.record.outcome(), m)
 	}
 	if effect == "" {
+		return
+	}
+	if m.resolved().Dose != "" || m.mayNameOnlyAPrescription() && !h.mayNameADose(m) {
+		h.checkLatestDose(m)
 		return
 	}
 	fits := no
@@ -241,7 +240,9 @@ func (h *hospital) supersededUS(o *order) int64 {
 	us := int64(never)
 	sendersID, _, _ := strings.Cut(o.id, overrideSuffix)
 	for _, m := range h.removalsNaming[sendersID] {
-		us = min(us, m.StartUS)
+		if h.maySupersede(m, o) {
+			us = min(us, m.StartUS)
+		}
 	}
 	return us
 }
@@ -250,7 +251,8 @@ func (h *hospital) supersededUS(o *order) int64 {
 func (h *hospital) checkSuperseded(o *order) {
 	sendersID, _, _ := strings.Cut(o.id, overrideSuffix)
 	late := func(a *answer) bool {
-		return a.record != nil && a.Request.Of == sendersID && a.EndUS < o.sentUS && o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
+		return a.record != nil && a.Request.Of == sendersID && a.EndUS < o.sentUS && h.isSurelyOf(h.byID[a.Request.OrderID], o) &&
+			o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
 	}
 	if o.released() && slices.ContainsFunc(h.removalsNaming[sendersID], late) {
 		h.found.add(NoGuess, "superseded_but_released", "a removal that names it had been answered before it was sent, but its dose was released", o)

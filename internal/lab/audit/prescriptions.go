@@ -27,6 +27,8 @@ type prescription struct {
 	views    []*view
 	// orders are those that name it, and doses those of them that released one.
 	orders, doses []*order
+	// unsure are the removals among those that may not count. strays are for another patient or drug, and count only until it has terms.
+	unsure, strays []*order
 	// lives begin with the one in which nothing is forgotten, and are in the order of their beginnings.
 	lives []*life
 }
@@ -206,6 +208,9 @@ func (h *hospital) flawIn(p *life, v *view) (promise Promise, rule, what string)
 	mayHaveCome, hadEnded := func(o *order) certainty { return certainly(wasSent(o)) }, func(o *order) certainty { return certainly(o.endedUS < v.StartUS) }
 	least := count(p.doses, func(o *order) bool { return min(hadEnded(o), p.counts(o), o.remains(mayHaveCome)) == yes })
 	most := count(p.doses, func(o *order) bool { return min(mayHaveCome(o), p.counts(o), o.remains(hadEnded)) != no })
+	if v.Patient == "" {
+		most += len(p.strays)
+	}
 	discharged := h.discharged(p, period{v.StartUS, v.EndUS})
 	resumedUS := p.firstSentUS(func(m *message) bool {
 		return v.Status == held && m.Status == active && m.asOf.After(parseTime(v.StatusAsOf))

@@ -47,6 +47,8 @@ func playKept(seed uint64, words []string) Result {
 		return Run(auditedTwice(pharmacysim.Workload), seed, nil)
 	case slices.Contains(words, "visits"):
 		return Run(auditedTwice(pharmacysim.Visits), seed, nil)
+	case slices.Contains(words, "numbers"):
+		return Run(auditedTwice(pharmacysim.Numbers), seed, nil)
 	case slices.Contains(words, "ward"):
 		return Run(auditedTwice(pharmacysim.Ward), seed, nil)
 	case slices.Contains(words, "prescribing"):

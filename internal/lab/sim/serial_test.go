@@ -41,6 +41,13 @@ func TestFreshSeedsWithPrescriptions(t *testing.T) {
 	t.Logf("they reached:\n%v", reached)
 }
 
+func TestFreshSeedsWithSharedNumbers(t *testing.T) {
+	t.Parallel()
+	load := auditedTwice(pharmacysim.Numbers)
+	reached := sweepFresh(t, "numbers", max(seedsPerCore, *seeds/32), func(seed uint64) Result { return Run(load, seed, nil) })
+	t.Logf("they reached:\n%v", reached)
+}
+
 func TestFreshSeedsOfAWard(t *testing.T) {
 	t.Parallel()
 	load := auditedTwice(pharmacysim.Ward)
