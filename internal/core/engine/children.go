@@ -46,8 +46,7 @@ func (e *Engine) keepOtherNames(cancel *wire.Cancel, task *wire.Task) bool {
 			return false
 		}
 		entry := e.nameEntry(cancel.Tenant, name)
-		others := slices.DeleteFunc(entry.StandsFor, func(id string) bool { return id == cancel.Id })
-		entry.StandsFor = append(others[max(0, len(others)-MaxParents):], cancel.Id)
+		entry.StandsFor = identity.WithLatest(entry.StandsFor, cancel.Id, MaxParents)
 		e.fileNameEntry(cancel.Tenant, name, entry)
 	}
 	return true

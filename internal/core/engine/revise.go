@@ -96,9 +96,7 @@ func (e *Engine) storeRevision(r *wire.Revise, claim planning.Claim, verdict doc
 	if e.homes.Tenancy(r.Tenant).GetMove() != nil { // Its sweep may have passed the docket, which then goes with this record.
 		e.fileNameEntry(r.Tenant, claim.State+"/"+claim.Key, &wire.NameEntry{Revised: &wire.DocketName{State: claim.State, Key: claim.Key}})
 	}
-	e.trail.File(&wire.Event{
-		Action: wire.Event_CHANGED, What: r.What, By: r.By, Door: r.Door, Why: r.Why, Tenant: r.Tenant, Subject: verdict.Subject, Id: docket.TrailID(claim),
-	}, e.trailTime())
+	e.trail.File(docket.EventOf(r, claim, verdict.Subject), e.trailTime())
 }
 
 // claimantsOf returns the tasks that have yet to let go of a stored value.

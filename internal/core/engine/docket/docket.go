@@ -216,3 +216,8 @@ func ClaimsOf(entry *wire.NameEntry) []planning.Claim {
 
 // TrailID names a docket in the trail. No task's id has a slash.
 func TrailID(claim planning.Claim) string { return claim.State[len(Mark):] + "/" + claim.Key }
+
+// EventOf returns what the trail is told of a revision.
+func EventOf(r *wire.Revise, claim planning.Claim, subject string) *wire.Event {
+	return &wire.Event{Action: wire.Event_CHANGED, What: r.What, By: r.By, Door: r.Door, Why: r.Why, Tenant: r.Tenant, Subject: subject, Id: TrailID(claim)}
+}

@@ -1,6 +1,10 @@
 package identity
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Senders may number dockets as they do tasks, so one id may be a task's, a docket's, or both, and for two subjects.
 // The rule: a message means a task or a docket only if its particulars fit that one. Resolve decides it once, before
@@ -135,4 +139,10 @@ type Arrival struct {
 	// Subject is the standing of its own, and may be nil.
 	Subject *wire.Subject
 	AheadMS int64
+}
+
+// WithLatest returns a list of ids that ends in this one, after no more than that many others.
+func WithLatest(ids []string, id string, most int) []string {
+	others := slices.DeleteFunc(ids, func(other string) bool { return other == id })
+	return append(others[max(0, len(others)-most):], id)
 }
