@@ -44,7 +44,7 @@ func TestNoticesAreReadOrRefusedByName(t *testing.T) {
 		"no time":       {noticeOf("ADT^A03", pid), "AE :malformed", nil},
 		"test":          {edit(noticeOf("ADT^A03", evn, pid), "|P|", "|T|"), "AE :unsupported", nil},
 		"waste": {noticeOf("OMS^O05", pid, "ORC|NW|o1|m7", zpm+"20270104080000+0000"), "AA", []string{
-			`"movement":"m7","kind":"wasted","patient":"p1","cabinet":"c4","drug":"d1","quantity":2,"at":"2027-01-04T08:00:00Z","by":"n17","witness":"n18","order_id":"o1"}`,
+			`"movement":"m7","kind":"wasted","patient":"p1","cabinet":"c4","drug":"d1","quantity":2,"at":"2027-01-04T08:00:00Z","by":"n17","witness":"n18","order_id":"o1","prescription":"o1"}`,
 		}},
 		"bare removal": {noticeOf("OMS^O05", pid, "ORC|NW|u9|||||||20261101013000", "RQD|1|d1|||1", "ZPM|V|SYS|c4|2|5|d1"), "AA", []string{
 			`"at":"2026-11-01T06:30:00Z","by":"unknown","order_id":"u9","prescription":"u9"`, // It is the later half past one.
