@@ -51,8 +51,9 @@ type Withdrawal struct {
 	Dated time.Time
 	// ReadBy is as for [Plan.ReadBy].
 	ReadBy uint32
-	// KnownAs has up to [MaxParents] other names that [App.Parents] may give the ID. They count only if that has no task.
-	KnownAs []string
+	// KnownAs has up to [MaxParents] other names that [App.Parents] may give the ID. If that has a task with a parent
+	// of its own, only those count that are in OnlyKnownAs too, since the two may share the rest.
+	KnownAs, OnlyKnownAs []string
 }
 
 // Withdraw is [Server.Cancel] for a door that knows more.

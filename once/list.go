@@ -25,6 +25,8 @@ type ListQuery struct {
 	After string
 	// Only, unless nil, takes from the page each task whose id it denies. Those count toward the Limit, and are not in the trail.
 	Only func(id string) bool
+	// Facts lists those too. One that has been recorded is among the tasks in the state [App.Done].
+	Facts bool
 }
 
 // List is one page of tasks, the latest admitted first.

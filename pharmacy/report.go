@@ -35,6 +35,9 @@ type Movement struct {
 	OrderID string `json:"order_id,omitempty"`
 	// Prescription may be the same as OrderID, if the sender can't tell which that is.
 	Prescription string `json:"prescription,omitempty"`
+	// OtherID, unless empty, says that its sender may give several movements one ID, and is this one's alone. It is taken if the ID
+	// is that of a movement of another kind or time.
+	OtherID string `json:"-"`
 }
 
 // MovementRecord is a movement and what has become of it.
@@ -120,7 +123,7 @@ func (s Service) Report(ctx context.Context, grant once.Grant, m Movement, wait 
 	if err = cmp.Or(s.MaySubmit(grant, m.Hospital), err); err != nil {
 		return nil, err
 	}
-	record, err := s.Server.Report(ctx, grant, m.Hospital, m.ID, request, wait)
+	record, err := s.reportUnderEither(ctx, grant, m, request, wait)
 	switch {
 	case errors.Is(err, once.ErrTaken):
 		return nil, &once.ConflictError{Why: "that id is taken by a different movement"}
@@ -128,6 +131,34 @@ func (s Service) Report(ctx context.Context, grant once.Grant, m Movement, wait 
 		return nil, tooFarAhead("at", err)
 	}
 	return showMovement(record), nil
+}
+
+// reportUnderEither looks under the OtherID first. That record may outlast the first with the ID, and its resend must still find it.
+func (s Service) reportUnderEither(ctx context.Context, grant once.Grant, m Movement, request order, wait time.Duration) (*once.Record[order], error) {
+	report := func(id string) (*once.Record[order], error) {
+		return s.Server.Report(ctx, grant, m.Hospital, id, request, wait)
+	}
+	if m.OtherID == "" {
+		return report(m.ID)
+	}
+	if _, err := s.Holder(ctx, grant, m.Hospital, once.FactID(m.OtherID)); err == nil {
+		return report(m.OtherID)
+	} else if !errors.Is(err, once.ErrNotFound) {
+		return nil, err
+	}
+	record, refusal := report(m.ID)
+	if !errors.Is(refusal, once.ErrTaken) {
+		return record, refusal
+	}
+	switch first, err := s.Holder(ctx, grant, m.Hospital, once.FactID(m.ID)); {
+	case errors.Is(err, once.ErrNotFound): // It has just expired.
+		return nil, once.ErrUnavailable
+	case err != nil:
+		return nil, err
+	case first.Request.orderedAtNS == request.orderedAtNS && first.Request.asMovement().Kind == m.Kind:
+		return nil, refusal
+	}
+	return report(m.OtherID)
 }
 
 // Movement returns the record of one, in any state.
@@ -148,7 +179,7 @@ func (s Service) Movement(ctx context.Context, grant once.Grant, hospital, id st
 func showMovement(r *once.Record[order]) *MovementRecord {
 	m := r.Request.asMovement()
 	shown := &MovementRecord{
-		Movement: Movement{r.Tenant, strings.TrimSuffix(r.ID, once.FactID("")), m.Kind, m.patient, m.cabinet, m.drug, m.quantity, m.orderedAt, m.by, m.Witness, m.OrderId, m.prescription},
+		Movement: Movement{r.Tenant, strings.TrimSuffix(r.ID, once.FactID("")), m.Kind, m.patient, m.cabinet, m.drug, m.quantity, m.orderedAt, m.by, m.Witness, m.OrderId, m.prescription, ""},
 		State:    r.State, Effect: effectIn(r.Note("effect")), Cell: r.Cell, Position: r.Position, Moves: r.Moves, AdmittedAt: r.AdmittedAt, PlacedBy: r.PlacedBy,
 		Replies: map[string]json.RawMessage{}, Raised: r.Raised, Created: r.Created, CountedUnder: m.countedUnder(r.Note(countedUnder)), Dose: effectIn(r.Note(foundDose)),
 	}

@@ -37,7 +37,7 @@ var App = &once.App[order]{
 		once.ErrNotDue:     "the dose is not due yet; send the order when it is",
 		once.ErrExpired:    "the time for this dose has passed",
 		once.ErrOverloaded: "the cell, or this hospital's or this bin's share of it, is full; send it again",
-		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was",
+		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was; a cancellation still stops the later doses of a course with that id",
 		once.ErrFailed:     "the order failed, and released nothing",
 
 		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",

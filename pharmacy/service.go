@@ -157,6 +157,9 @@ func (s Service) List(ctx context.Context, grant once.Grant, q once.ListQuery) (
 	}
 	list := &List{Next: page.Next, At: page.At}
 	for _, listed := range page.Records {
+		if listed.Request.isMovement() && effectIn(listed.Note("effect")) != NewDose {
+			continue
+		}
 		record, _ := recordOf(listed, nil)
 		record.detach()
 		list.Records = append(list.Records, record)
@@ -207,7 +210,7 @@ func ShowDoses(reading once.Reading[[]ChartLine]) *Doses {
 	return answer
 }
 
-// ExtraDoses returns a record for each of a patient's recent doses that no order's own shows.
+// ExtraDoses returns a record for each of a patient's recent doses that no order's or removal's own shows.
 func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
 	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
 	if err != nil {
@@ -226,9 +229,6 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {
 		if once.IsFact(entry.ID) {
-			if found[i] != nil && entry.Value.of == "" {
-				records = append(records, showMovement(found[i]).AsRecord())
-			}
 			continue
 		}
 		if !shown[entry.ID] && showsDose(found[i], ids, entry) {

@@ -19,9 +19,10 @@ type Withdrawal struct {
 	Drugs []string
 	Origin
 	Names Names
-	// KnownAs has an OtherName for each of its other numbers, by which a dose may name its course.
-	KnownAs []string
-	Why     string
+	// KnownAs has an OtherName for each of its other numbers, by which a dose may name its course. OnlyKnownAs has those
+	// of them that no dose shares with its course, as it may a filler's number.
+	KnownAs, OnlyKnownAs []string
+	Why                  string
 	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
 	// same, since nothing is kept for later. But an id that has no order is left free for one.
 	Holds bool
@@ -76,7 +77,7 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 func (w Withdrawal) Generic() once.Withdrawal {
 	return once.Withdrawal{
 		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Particulars: allParticulars(w.Patients, w.Origin, w.Names.WithPatient(w.PatientAliases), w.Drugs),
-		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming, KnownAs: w.KnownAs,
+		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs,
 	}
 }
 

@@ -26,11 +26,9 @@ type page struct {
 
 // listQuery has no States if nothing can match.
 func (q *query) listQuery(hospital string) once.ListQuery {
-	asked := once.ListQuery{Tenant: hospital, States: q.states(), Limit: once.MaxListed}
-	if q.by.ofPatient {
-		asked.Subject = q.by.id(q.value)
-	} else if q.under != nil {
-		asked.Subject = q.under.Patient
+	asked := once.ListQuery{Tenant: hospital, States: q.states(), Limit: once.MaxListed, Facts: q.kind == dispenses.kind}
+	if len(q.patients) > 0 {
+		asked.Subject = q.patients[0]
 	}
 	return asked
 }
@@ -42,6 +40,9 @@ func (d *door) listHolding(ctx context.Context, grant once.Grant, asked once.Lis
 		return nil, err
 	}
 	defer release()
+	if asked.Facts {
+		return d.service.ListDoses(ctx, grant, asked)
+	}
 	return d.service.List(ctx, grant, asked)
 }
 

@@ -207,16 +207,14 @@ func lastStep(reference string) string { return reference[strings.LastIndex(refe
 
 // prescriptionSought returns the one that a search names, if it names one. A search for its dispenses is noted in the query instead.
 func (d *door) prescriptionSought(ctx context.Context, grant once.Grant, hospital string, q *query) (match *pharmacy.Prescription, _ error) {
-	seeksDoses := q.by.name == byPrescription.name
-	if q.by.name == "" || q.by.ofPatient || q.kind != requests.kind && !seeksDoses {
+	if q.by.name == byPrescription.name {
+		return nil, d.seekDoses(ctx, grant, hospital, q)
+	}
+	if q.by.name == "" || q.by.ofPatient || q.kind != requests.kind {
 		return nil, nil
 	}
 	p, err := d.prescriptionOf(ctx, grant, hospital, q.by.id(q.value))
-	switch {
-	case p == nil:
-	case seeksDoses:
-		q.under = p
-	case isAsked(q.intents, "order") && isAsked(q.statuses, statusOfPrescription(p)):
+	if p != nil && isAsked(q.intents, "order") && isAsked(q.statuses, statusOfPrescription(p)) {
 		return p, nil
 	}
 	return nil, err

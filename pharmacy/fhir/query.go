@@ -28,6 +28,8 @@ type query struct {
 	statuses, intents []string
 	// under, unless nil, is the prescription whose doses it asks for.
 	under *pharmacy.Prescription
+	// patients has the ids whose orders may match. It is empty for the whole hospital.
+	patients []string
 	// count is negative if the client gave none.
 	count int
 	// sort is one of the view's sortBy, or empty.
@@ -126,8 +128,12 @@ func (q *query) setBy(name, value string) (problem string) {
 }
 
 func (q *query) excludes(record *pharmacy.Record) bool {
-	isAnothers := q.under != nil && record.Prescription != q.under.ID
-	return isAnothers || !q.takesStatusOf(record) || !isAsked(q.intents, intentOf(record))
+	return q.under != nil && record.Prescription != q.under.ID || q.rulesOut(record)
+}
+
+// rulesOut goes by the status and the intent alone.
+func (q *query) rulesOut(record *pharmacy.Record) bool {
+	return !q.takesStatusOf(record) || !isAsked(q.intents, intentOf(record))
 }
 
 func (q *query) takesStatusOf(record *pharmacy.Record) bool {

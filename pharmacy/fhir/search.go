@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"mime"
@@ -119,21 +120,54 @@ func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *q
 	}
 	if q.by.name != "" && !q.by.ofPatient && q.under == nil {
 		records, err := d.findOrder(ctx, grant, hospital, q)
+		removals, removalErr := d.findRemoval(ctx, grant, hospital, q)
 		alone := &ranking{query: q}
-		alone.add(records)
-		return alone.page(), err
+		alone.add(append(records, removals...))
+		return alone.page(), cmp.Or(err, removalErr)
 	}
 	if err := d.checkPatient(hospital, q); err != nil {
+		return page{}, err
+	}
+	if err := d.findPatients(ctx, grant, hospital, q); err != nil {
 		return page{}, err
 	}
 	extras, err := d.extraDoses(ctx, grant, hospital, q)
 	switch {
 	case err != nil:
 		return page{}, err
-	case q.sort != "", q.wantsTotal, q.count == 0, q.followsARanking(), len(extras) > 0 && q.after == "":
+	case q.sort != "", q.wantsTotal, q.count == 0, q.followsARanking(), (len(extras) > 0 || len(q.patients) > 1) && q.after == "":
 		return d.rank(ctx, grant, hospital, q, extras)
 	}
 	return d.list(ctx, grant, hospital, q)
+}
+
+// findPatients takes all linked ids for one patient's dispenses. A prescription's may be under an id that has been unlinked since.
+func (d *door) findPatients(ctx context.Context, grant once.Grant, hospital string, q *query) (err error) {
+	switch {
+	case q.by.ofPatient && q.kind != dispenses.kind:
+		q.patients = []string{q.by.id(q.value)}
+	case q.by.ofPatient:
+		q.patients, err = d.service.IDsOf(ctx, grant, hospital, q.by.id(q.value), false)
+	case q.under != nil && q.under.Terms != nil:
+		q.patients, err = d.service.IDsOf(ctx, grant, hospital, q.under.Patient, true)
+	}
+	return err
+}
+
+// seekDoses notes the prescription, if any, whose dispenses a search asks for. The JSON door needs no profile to store one.
+func (d *door) seekDoses(ctx context.Context, grant once.Grant, hospital string, q *query) error {
+	id := q.by.id(q.value)
+	if once.CheckName("", id) != nil {
+		return nil
+	}
+	p, err := d.service.Prescription(ctx, grant, hospital, id)
+	if errors.Is(err, pharmacy.ErrNoPrescription) {
+		return nil
+	}
+	if err == nil && (p.Terms != nil || p.Doses > 0) {
+		q.under = p
+	}
+	return err
 }
 
 func (d *door) checkPatient(hospital string, q *query) error {
@@ -151,8 +185,12 @@ func (q *query) asksForDoses() bool {
 	return q.kind == dispenses.kind && q.by.ofPatient && q.takesStatusOf(&pharmacy.Record{State: pharmacy.Dispensed})
 }
 
-// extraDoses returns the matches that only the chart has.
+// extraDoses returns the matches that no list has: those that only the chart shows, or the order whose MedicationRequest has a prescription's id.
 func (d *door) extraDoses(ctx context.Context, grant once.Grant, hospital string, q *query) ([]*pharmacy.Record, error) {
+	if q.under != nil && (q.under.Terms == nil || !d.vocabularies.Of(hospital).HasProfile()) {
+		own, err := d.findOrder(ctx, grant, hospital, q)
+		return slices.DeleteFunc(own, func(r *pharmacy.Record) bool { return r.Prescription == q.under.ID }), err
+	}
 	if !q.asksForDoses() {
 		return nil, nil
 	}
@@ -215,7 +253,7 @@ func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string,
 		get = d.service.Get
 	}
 	record, err := get(ctx, grant, hospital, q.by.id(q.value))
-	if errors.Is(err, once.ErrNotFound) {
+	if errors.Is(err, once.ErrNotFound) || err == nil && once.IsFact(record.OrderID) && q.kind == requests.kind {
 		return nil, nil
 	}
 	if err != nil {
@@ -228,6 +266,22 @@ func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string,
 		return []*pharmacy.Record{record.Override, record}, nil
 	}
 	return []*pharmacy.Record{record}, nil
+}
+
+// findRemoval returns the one that was posted with the identifier that a search gives.
+func (d *door) findRemoval(ctx context.Context, grant once.Grant, hospital string, q *query) ([]*pharmacy.Record, error) {
+	id := q.by.id(q.value)
+	if q.kind != dispenses.kind || q.by.name != byIdentifier.name || once.CheckName("", id) != nil {
+		return nil, nil
+	}
+	switch record, err := d.service.Get(ctx, grant, hospital, once.FactID(id)); {
+	case errors.Is(err, once.ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	default:
+		return []*pharmacy.Record{record}, nil
+	}
 }
 
 // The library's Bundle takes each resource as JSON, and then parses that twice to write it.

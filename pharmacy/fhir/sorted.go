@@ -60,7 +60,7 @@ func (d *door) rank(ctx context.Context, grant once.Grant, hospital string, q *q
 	if err != nil {
 		return page{}, err
 	}
-	asked := q.listQuery(hospital)
+	asked, others := q.listQuery(hospital), q.patients[min(1, len(q.patients)):]
 	for seen, more := 0, len(asked.States) > 0; more; {
 		list, err := d.listHolding(ctx, grant, asked, len(r.first)+len(extras))
 		if err != nil {
@@ -72,16 +72,20 @@ func (d *door) rank(ctx context.Context, grant once.Grant, hospital string, q *q
 		if r.total > maxGathered || more && seen >= maxSeen {
 			return page{}, errTooMany
 		}
+		if !more && len(others) > 0 {
+			asked.Subject, others, more = others[0], others[1:], true
+		}
 	}
-	r.add(extras)
+	r.addMatches(slices.DeleteFunc(extras, q.rulesOut))
 	return r.page(), nil
 }
 
 func (r *ranking) add(records []*pharmacy.Record) {
+	r.addMatches(slices.DeleteFunc(records, r.excludes))
+}
+
+func (r *ranking) addMatches(records []*pharmacy.Record) {
 	for _, record := range records {
-		if r.excludes(record) {
-			continue
-		}
 		r.total++
 		if p := r.place(record, r.asOf); r.past == "" || r.compare(p, placed{place: r.past}) > 0 {
 			r.first = append(r.first, p)

@@ -59,6 +59,8 @@ func (r *reading) readNumbersOf(m *pharmacy.Movement) {
 	m.Prescription = cmp.Or(r.first(parent).text(), m.OrderID)
 	if zpm, _ := r.scope.Find("ZPM"); m.ID == "" && m.Kind != "" {
 		m.ID = intake.NameFor(zpm.Without(), r.first("RQD-2").text(), r.first("RQD-5").text(), r.first("PV1-3").text(), m.Patient, m.OrderID, m.At)
+	} else if m.ID != "" { // It may be the order's number, which comes with each of its removals.
+		m.OtherID = intake.NameFor(m.ID, m.Kind, m.At)
 	}
 }
 

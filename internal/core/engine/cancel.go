@@ -15,7 +15,7 @@ import (
 //	not admitted   It is kept alone, and the task will fail as it is admitted. See overtaking.go.
 //	can fail       It fails now.
 //	call is out    It makes no further call. It fails if all that are out prove void.
-//	took effect    Too late. Nothing is kept.
+//	took effect    Too late. It is kept only for the children of its id.
 //	ended without  Its record is filed again with the cancellation, which clients are not shown.
 //
 // It stops the children of its id too: see children.go. A cancellation is always a part of a wire.Task,
@@ -55,7 +55,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	}
 	if receipt = (Receipt{}); meaning.Task {
 		task, stored := e.stop(task, cancel)
-		if !stored || !e.keepOtherNames(cancel, task) {
+		if !stored || !e.keepForChildren(cancel, task, number.Children.Names) {
 			return Receipt{Refusal: Moving}
 		}
 		for _, id := range number.Children.Meant {

@@ -10,7 +10,7 @@ import (
 
 // A request may name parents, such as the standing order that it is one payment of. A parent need not be a task.
 // A cancellation of a parent's id stops its children too, whichever comes first. So its name's entry lists them.
-// A parent that is no task may have other names, which its cancellation brings. They find only its children.
+// A parent may have other names, which its cancellation brings. They find only its children.
 
 // MaxParents bounds those of a request, and maxChildren those that one parent has in flight.
 const MaxParents, maxChildren = 32, 256
@@ -18,8 +18,13 @@ const MaxParents, maxChildren = 32, 256
 // cancellationOfParents returns nil unless one of a new request's parents has been cancelled for good.
 func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Signature {
 	for _, name := range program.Parents() {
-		for _, id := range append(e.nameEntry(tenant, name).StandsFor, name) {
-			if parent := e.cancellable(tenant, id); e.stopsChild(parent, name, program) {
+		entry := e.nameEntry(tenant, name)
+		parents := identity.LateParents(entry)
+		for _, id := range append(entry.StandsFor, name) {
+			parents = append(parents, e.cancellable(tenant, id))
+		}
+		for _, parent := range parents {
+			if identity.StopsChildren(parent.Cancellation) && e.linked(tenant, program).Match(name, particularsOf(e.rules, parent)) != identity.NoMatch {
 				return parent.Cancellation
 			}
 		}
@@ -27,27 +32,26 @@ func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Sig
 	return nil
 }
 
-// stopsChild is given the name by which the child calls the parent.
-func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool {
-	if !identity.StopsChildren(parent.Cancellation) {
-		return false
+func particularsOf(rules Rules, task *wire.Task) []string {
+	if task.Request == nil {
+		return task.Particulars
 	}
-	said := parent.Particulars
-	if parent.Request != nil {
-		said = programOf(e.rules, parent).Particulars()
-	}
-	return e.linked(parent.Tenant, child).Match(name, said) != identity.NoMatch
+	return programOf(rules, task).Particulars()
 }
 
-// keepOtherNames lets later children find the cancellation. It reports false if a move would miss that.
-func (e *Engine) keepOtherNames(cancel *wire.Cancel, task *wire.Task) bool {
-	for _, name := range identity.OtherNames(cancel, task, MaxParents) {
-		if e.moveWouldMiss(task) {
-			return false
+// keepForChildren lets later children find the cancellation by those names. It reports false if a move would miss that.
+func (e *Engine) keepForChildren(cancel *wire.Cancel, task *wire.Task, names []string) bool {
+	var late *wire.Late
+	if e.tookEffect(task) && !cancel.Holds {
+		late = &wire.Late{Id: names[0], Cancellation: identity.Sign(cancel, e.tokens.KeepName(cancel.By), e.state.NowMs), Particulars: particularsOf(e.rules, task)}
+	}
+	for _, name := range names {
+		if entry := e.nameEntry(cancel.Tenant, name); identity.Note(entry, name, names[0], late, MaxParents) {
+			if e.homes.Stage(cancel.Tenant) == wire.Move_FROZEN {
+				return false
+			}
+			e.fileNameEntry(cancel.Tenant, name, entry)
 		}
-		entry := e.nameEntry(cancel.Tenant, name)
-		entry.StandsFor = identity.WithLatest(entry.StandsFor, cancel.Id, MaxParents)
-		e.fileNameEntry(cancel.Tenant, name, entry)
 	}
 	return true
 }
@@ -82,7 +86,8 @@ func (e *Engine) adopt(task liveTask, key taskKey, resend Program) bool {
 
 // childrenOf is given what the cell has under the cancellation's id.
 func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found identity.Family) {
-	for _, name := range append([]string{SendersID(cancel.Id)}, identity.OtherNames(cancel, task, MaxParents)...) {
+	found.Names = e.contestFor(cancel.Tenant, SendersID(cancel.Id), task, nil).NamesOf(cancel, MaxParents)
+	for _, name := range found.Names {
 		for _, id := range e.nameEntry(cancel.Tenant, name).Children {
 			switch child := e.underID(cancel.Tenant, id); {
 			case child.Request == nil:
@@ -97,13 +102,9 @@ func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found identit
 }
 
 // leastStopped returns the task that a cancellation answers for. That is its own, unless it has reached a child too late, or may have.
-func (e *Engine) leastStopped(own *wire.Task, children []string) *wire.Task {
-	least := own
+func (e *Engine) leastStopped(least *wire.Task, children []string) *wire.Task {
 	for _, id := range children {
-		child := e.underID(own.Tenant, id)
-		switch {
-		case child.Cancellation == nil, e.tookEffect(least):
-		case child.Result == "", e.tookEffect(child):
+		if child := e.underID(least.Tenant, id); child.Cancellation != nil && !e.tookEffect(least) && (child.Result == "" || e.tookEffect(child)) {
 			least = child
 		}
 	}

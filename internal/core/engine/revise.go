@@ -39,11 +39,10 @@ func (e *Engine) revise(r *wire.Revise) Receipt {
 		return e.reviseSubject(r)
 	case r.Bars || change.MayBeATasks(r):
 		task := e.cancellable(r.Tenant, r.Key)
-		if task.Request != nil && change.MayBeATasks(r) && e.matchOf(task, r.Particulars) != identity.NoMatch {
-			return Receipt{Refusal: Taken}
-		}
 		if task.Request == nil && r.Bars {
 			e.stop(task, identity.Bar(r.By, r.Door, docket.TrailID(change.Claim), r.Particulars))
+		} else if task.Request != nil && change.MayBeATasks(r) && e.matchOf(task, r.Particulars) != identity.NoMatch {
+			return Receipt{Refusal: Taken}
 		}
 	}
 	return Receipt{Record: wire.Marshal(e.makeChange(r, change))}

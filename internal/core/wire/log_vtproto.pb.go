@@ -1232,6 +1232,15 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 	if !this.Bar.EqualVT(that.Bar) {
 		return false
 	}
+	if len(this.OnlyKnownAs) != len(that.OnlyKnownAs) {
+		return false
+	}
+	for i, vx := range this.OnlyKnownAs {
+		vy := that.OnlyKnownAs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3150,6 +3159,17 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OnlyKnownAs) > 0 {
+		for iNdEx := len(m.OnlyKnownAs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OnlyKnownAs[iNdEx])
+			copy(dAtA[i:], m.OnlyKnownAs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnlyKnownAs[iNdEx])))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if m.Bar != nil {
 		size, err := m.Bar.MarshalToSizedBufferVT(dAtA[:i])
@@ -5189,6 +5209,12 @@ func (m *Cancel) SizeVT() (n int) {
 	if m.Bar != nil {
 		l = m.Bar.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OnlyKnownAs) > 0 {
+		for _, s := range m.OnlyKnownAs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9416,6 +9442,38 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			if err := m.Bar.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 603:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyKnownAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnlyKnownAs = append(m.OnlyKnownAs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -2658,7 +2658,9 @@ type NameEntry struct {
 	// The latest cancelled ids that were known by the name too.
 	StandsFor []string `protobuf:"bytes,116,rep,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	// Only in an entry that tells a move of a revision. See engine/revise.go.
-	Revised       *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
+	Revised *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
+	// The latest cancellations of ids that were known by the name, and that came too late for their own tasks.
+	Late          []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2728,6 +2730,74 @@ func (x *NameEntry) GetRevised() *DocketName {
 	return nil
 }
 
+func (x *NameEntry) GetLate() []*Late {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+// Late is a cancellation that stops only the children of its id. The particulars are those of the id's task.
+type Late struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cancellation  *Signature             `protobuf:"bytes,2,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	Particulars   []string               `protobuf:"bytes,3,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Late) Reset() {
+	*x = Late{}
+	mi := &file_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Late) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Late) ProtoMessage() {}
+
+func (x *Late) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Late.ProtoReflect.Descriptor instead.
+func (*Late) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Late) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Late) GetCancellation() *Signature {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
+}
+
+func (x *Late) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
 // Overriding is what makes a task the override of another, its first. See engine/override.go.
 type Overriding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2745,7 +2815,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2827,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2840,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2812,7 +2882,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2894,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2907,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2873,7 +2943,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2955,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2968,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Wait) GetCall() string {
@@ -2953,7 +3023,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3035,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3048,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -3005,7 +3075,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3087,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3100,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -3113,7 +3183,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3195,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3208,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settled) GetCall() string {
@@ -3252,7 +3322,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3334,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3347,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -3487,7 +3557,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3569,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3582,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -3703,7 +3773,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3785,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3798,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3817,7 +3887,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3899,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3912,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3949,7 +4019,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4031,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4044,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -4011,7 +4081,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4093,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4106,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -4071,7 +4141,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4153,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4166,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{28}
+	return file_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -4124,7 +4194,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4206,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4219,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26, 0}
+	return file_state_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -4465,14 +4535,19 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xea\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
 	"\bchildren\x18s \x03(\tR\bchildren\x12\x1d\n" +
 	"\n" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
-	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevisedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
+	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\"\n" +
+	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
+	"\x04Late\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
+	"\fcancellation\x18\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12 \n" +
+	"\vparticulars\x18\x03 \x03(\tR\vparticulars\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
@@ -4636,7 +4711,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4656,119 +4731,122 @@ var file_state_proto_goTypes = []any{
 	(*Debt)(nil),           // 15: unidose.Debt
 	(*Task)(nil),           // 16: unidose.Task
 	(*NameEntry)(nil),      // 17: unidose.NameEntry
-	(*Overriding)(nil),     // 18: unidose.Overriding
-	(*Sending)(nil),        // 19: unidose.Sending
-	(*Wait)(nil),           // 20: unidose.Wait
-	(*History)(nil),        // 21: unidose.History
-	(*HistoryEntry)(nil),   // 22: unidose.HistoryEntry
-	(*Settled)(nil),        // 23: unidose.Settled
-	(*Call)(nil),           // 24: unidose.Call
-	(*Binding)(nil),        // 25: unidose.Binding
-	(*FollowUp)(nil),       // 26: unidose.FollowUp
-	(*LogHead)(nil),        // 27: unidose.LogHead
-	(*LogFrame)(nil),       // 28: unidose.LogFrame
-	(*Marker)(nil),         // 29: unidose.Marker
-	(*Round)(nil),          // 30: unidose.Round
-	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*Holders)(nil),        // 32: unidose.Holders
-	(*CellVersion)(nil),    // 33: unidose.CellVersion
-	(*Settings)(nil),       // 34: unidose.Settings
-	(*Timekeeping)(nil),    // 35: unidose.Timekeeping
-	(*Cohorts)(nil),        // 36: unidose.Cohorts
-	(*Eras)(nil),           // 37: unidose.Eras
-	(*Horizon)(nil),        // 38: unidose.Horizon
-	(*Unexported)(nil),     // 39: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 40: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 41: unidose.Tenancy
-	(*TrailState)(nil),     // 42: unidose.TrailState
-	(*Lineage)(nil),        // 43: unidose.Lineage
-	(*RollCall)(nil),       // 44: unidose.RollCall
-	(*Fence)(nil),          // 45: unidose.Fence
-	(*Replay)(nil),         // 46: unidose.Replay
-	(*Waiting)(nil),        // 47: unidose.Waiting
-	(*Callers)(nil),        // 48: unidose.Callers
-	(*TenantSet)(nil),      // 49: unidose.TenantSet
-	(*Seating)(nil),        // 50: unidose.Seating
-	(*Unmoved)(nil),        // 51: unidose.Unmoved
-	(*Incident)(nil),       // 52: unidose.Incident
-	(*HoldCalls)(nil),      // 53: unidose.HoldCalls
-	(*Abilities)(nil),      // 54: unidose.Abilities
-	(*Resolve)(nil),        // 55: unidose.Resolve
-	(*Signature)(nil),      // 56: unidose.Signature
-	(*Subject)(nil),        // 57: unidose.Subject
-	(*Seat)(nil),           // 58: unidose.Seat
-	(*DocketName)(nil),     // 59: unidose.DocketName
-	(*Consent)(nil),        // 60: unidose.Consent
+	(*Late)(nil),           // 18: unidose.Late
+	(*Overriding)(nil),     // 19: unidose.Overriding
+	(*Sending)(nil),        // 20: unidose.Sending
+	(*Wait)(nil),           // 21: unidose.Wait
+	(*History)(nil),        // 22: unidose.History
+	(*HistoryEntry)(nil),   // 23: unidose.HistoryEntry
+	(*Settled)(nil),        // 24: unidose.Settled
+	(*Call)(nil),           // 25: unidose.Call
+	(*Binding)(nil),        // 26: unidose.Binding
+	(*FollowUp)(nil),       // 27: unidose.FollowUp
+	(*LogHead)(nil),        // 28: unidose.LogHead
+	(*LogFrame)(nil),       // 29: unidose.LogFrame
+	(*Marker)(nil),         // 30: unidose.Marker
+	(*Round)(nil),          // 31: unidose.Round
+	(*LogFrame_Entry)(nil), // 32: unidose.LogFrame.Entry
+	(*Holders)(nil),        // 33: unidose.Holders
+	(*CellVersion)(nil),    // 34: unidose.CellVersion
+	(*Settings)(nil),       // 35: unidose.Settings
+	(*Timekeeping)(nil),    // 36: unidose.Timekeeping
+	(*Cohorts)(nil),        // 37: unidose.Cohorts
+	(*Eras)(nil),           // 38: unidose.Eras
+	(*Horizon)(nil),        // 39: unidose.Horizon
+	(*Unexported)(nil),     // 40: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 41: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 42: unidose.Tenancy
+	(*TrailState)(nil),     // 43: unidose.TrailState
+	(*Lineage)(nil),        // 44: unidose.Lineage
+	(*RollCall)(nil),       // 45: unidose.RollCall
+	(*Fence)(nil),          // 46: unidose.Fence
+	(*Replay)(nil),         // 47: unidose.Replay
+	(*Waiting)(nil),        // 48: unidose.Waiting
+	(*Callers)(nil),        // 49: unidose.Callers
+	(*TenantSet)(nil),      // 50: unidose.TenantSet
+	(*Seating)(nil),        // 51: unidose.Seating
+	(*Unmoved)(nil),        // 52: unidose.Unmoved
+	(*Incident)(nil),       // 53: unidose.Incident
+	(*HoldCalls)(nil),      // 54: unidose.HoldCalls
+	(*Abilities)(nil),      // 55: unidose.Abilities
+	(*Resolve)(nil),        // 56: unidose.Resolve
+	(*Signature)(nil),      // 57: unidose.Signature
+	(*Subject)(nil),        // 58: unidose.Subject
+	(*Seat)(nil),           // 59: unidose.Seat
+	(*DocketName)(nil),     // 60: unidose.DocketName
+	(*Consent)(nil),        // 61: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
-	33, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
-	34, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
-	35, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	36, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	37, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
-	38, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
+	33, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
+	34, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
+	35, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
+	36, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	37, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	38, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
+	39, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
 	4,  // 7: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	39, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	40, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	40, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	41, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
 	9,  // 10: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 11: unidose.EngineState.switchover:type_name -> unidose.Switchover
 	16, // 12: unidose.EngineState.tasks:type_name -> unidose.Task
-	41, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	42, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
-	43, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
-	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
-	47, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
-	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
-	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
-	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
-	49, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
-	50, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
-	51, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	52, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
+	42, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	43, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
+	44, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	45, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	46, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
+	47, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
+	48, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	46, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	47, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	49, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	50, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
+	51, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
+	52, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	53, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
 	7,  // 27: unidose.EngineState.parking:type_name -> unidose.Parking
 	6,  // 28: unidose.EngineState.ends:type_name -> unidose.Ends
-	53, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	54, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	8,  // 30: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	54, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	55, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
 	13, // 32: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 33: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
 	11, // 34: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
 	15, // 35: unidose.SystemHealth.debts:type_name -> unidose.Debt
 	14, // 36: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 37: unidose.Task.calls:type_name -> unidose.Call
-	55, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 39: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 40: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 42: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 43: unidose.Task.resends:type_name -> unidose.Sending
-	56, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
+	25, // 37: unidose.Task.calls:type_name -> unidose.Call
+	56, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
+	24, // 39: unidose.Task.settled:type_name -> unidose.Settled
+	31, // 40: unidose.Task.placed_round:type_name -> unidose.Round
+	31, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
+	21, // 42: unidose.Task.waits:type_name -> unidose.Wait
+	20, // 43: unidose.Task.resends:type_name -> unidose.Sending
+	57, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
+	19, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
 	17, // 46: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	57, // 47: unidose.Task.subject:type_name -> unidose.Subject
-	58, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	59, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	56, // 51: unidose.Overriding.signature:type_name -> unidose.Signature
-	60, // 52: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 53: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 54: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 55: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 56: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 57: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 58: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 59: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 60: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 61: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 62: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	58, // 47: unidose.Task.subject:type_name -> unidose.Subject
+	59, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
+	20, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	60, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	18, // 51: unidose.NameEntry.late:type_name -> unidose.Late
+	57, // 52: unidose.Late.cancellation:type_name -> unidose.Signature
+	57, // 53: unidose.Overriding.signature:type_name -> unidose.Signature
+	61, // 54: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 55: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	23, // 56: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 57: unidose.Call.stage:type_name -> unidose.Call.Stage
+	26, // 58: unidose.Call.binding:type_name -> unidose.Binding
+	27, // 59: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 60: unidose.Binding.recipient:type_name -> unidose.Recipient
+	30, // 61: unidose.LogHead.marker:type_name -> unidose.Marker
+	30, // 62: unidose.LogHead.inherited:type_name -> unidose.Marker
+	28, // 63: unidose.LogFrame.head:type_name -> unidose.LogHead
+	32, // 64: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4790,14 +4868,14 @@ func file_state_proto_init() {
 	file_version_proto_init()
 	file_waiting_proto_init()
 	file_witness_proto_init()
-	file_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

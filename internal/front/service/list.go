@@ -32,7 +32,8 @@ type ListQuery struct {
 	// After is empty, or the Next of the page before.
 	After string
 	// Only, unless nil, takes from the page each task whose id it denies. Those count toward the Limit, and are not in the trail.
-	Only func(id string) bool
+	Only  func(id string) bool
+	Facts bool
 }
 
 // List is one page of tasks, the latest admitted first.
@@ -51,7 +52,7 @@ func (s Service) States() []string {
 	return []string{record.Pending, record.InDoubt, s.App.Done, engine.Rejected, engine.Failed, engine.Unexplained}
 }
 
-// List returns a page of the tasks that are in flight, are parked or have a record. It leaves facts out.
+// List returns a page of the tasks that are in flight, are parked or have a record. It has facts only if it is asked to.
 func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*List, error) {
 	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	if err != nil {
 		return nil, err
 	}
-	list, err := s.page(ctx, grant, query, func(id string) bool { return !callid.IsFact(id) && (q.Only == nil || q.Only(id)) })
+	list, err := s.page(ctx, grant, query, func(id string) bool { return (q.Facts || !callid.IsFact(id)) && (q.Only == nil || q.Only(id)) })
 	if err == nil {
 		err = s.noteListed(ctx, grant, q, list.Records)
 	}

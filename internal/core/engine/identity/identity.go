@@ -19,6 +19,7 @@ const (
 // A Request is one sending of a task, as the rules see it.
 type Request interface {
 	Particulars() []string
+	Parents() []string
 	Match(id string, particulars []string) Match
 }
 

@@ -5,6 +5,8 @@ import "testing"
 // A sentBy is a request of that sender. A cancellation names its sender, or "" if that can't be compared.
 type sentBy string
 
+func (sentBy) Parents() []string { return nil }
+
 func (s sentBy) Particulars() []string { return []string{string(s)} }
 
 func (s sentBy) Match(_ string, particulars []string) Match {

@@ -1,10 +1,6 @@
 package identity
 
-import (
-	"slices"
-
-	"larchfield.example/unidose/internal/core/wire"
-)
+import "larchfield.example/unidose/internal/core/wire"
 
 // Senders may number dockets as they do tasks, so one id may be a task's, a docket's, or both, and for two subjects.
 // The rule: a message means a task or a docket only if its particulars fit that one. Resolve decides it once, before
@@ -28,7 +24,8 @@ type Number struct {
 
 // A Family is what a cancellation finds among the listed children of its id.
 type Family struct {
-	Meant []string
+	// Names are those that it has looked under.
+	Names, Meant []string
 	// OthersRun says that some are in flight, and contradict it.
 	OthersRun bool
 }
@@ -122,15 +119,6 @@ func (n Number) mayAwaitDocket(cancel *wire.Cancel, objection Objection) bool {
 	return objection != NoTask || cancel.Holds
 }
 
-// OtherNames returns those by which children may call the cancellation's id, up to a bound. A task has
-// none, since it may share such a name with its own parent.
-func OtherNames(cancel *wire.Cancel, task *wire.Task, most int) []string {
-	if task.Request != nil {
-		return nil
-	}
-	return cancel.KnownAs[:min(len(cancel.KnownAs), most)]
-}
-
 // An Arrival is what the rules are told of a new fact, so that they can decide once what its id names.
 type Arrival struct {
 	// Named is the request of the task that has the id which its plan names, if there is one.
@@ -139,10 +127,4 @@ type Arrival struct {
 	// Subject is the standing of its own, and may be nil.
 	Subject *wire.Subject
 	AheadMS int64
-}
-
-// WithLatest returns a list of ids that ends in this one, after no more than that many others.
-func WithLatest(ids []string, id string, most int) []string {
-	others := slices.DeleteFunc(ids, func(other string) bool { return other == id })
-	return append(others[max(0, len(others)-most):], id)
 }
