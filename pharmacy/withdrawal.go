@@ -65,7 +65,7 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 	if err = cmp.Or(s.MayChange(grant, *w.Status), err); err != nil {
 		return Withdrawn{}, err
 	}
-	revision.Wait = wait
+	revision.Wait, revision.SoFar = wait, true
 	order, reading, err := prescriptions.Withdraw(ctx, s.Server, grant, w.Generic(), revision, !w.Status.UnlessOrdered)
 	if reading == nil {
 		return w.Outcome(order, nil, err)
