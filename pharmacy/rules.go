@@ -40,7 +40,7 @@ var App = &once.App[order]{
 		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was; a cancellation still stops the later doses of a course with that id",
 		once.ErrFailed:     "the order failed, and released nothing",
 
-		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",
+		once.ErrOtherTask:      "the order with that id has another patient or namespace, or another drug or sender, so nothing was cancelled",
 		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
 		once.ErrRenamed:        "its id was another number of an order from before the upgrade, which may have dispensed: read that record before ordering anew",
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",

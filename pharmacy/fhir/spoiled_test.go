@@ -99,7 +99,7 @@ func verdictOn(body string, vocabulary *intake.Vocabulary) (kind, details string
 	var err error
 	if resource := cut(body); new(door).withdraws("h1", resource) {
 		var w withdrawal
-		if w, err = (&door{vocabularies: intake.Vocabularies{"h1": vocabulary}}).readWithdrawal(httptest.NewRequest(http.MethodPost, "/", nil), resource, keys{hospital: "h1"}); err == nil {
+		if w, err = (&door{tables: &settings.Tables{}, vocabularies: intake.Vocabularies{"h1": vocabulary}}).readWithdrawal(httptest.NewRequest(http.MethodPost, "/", nil), resource, keys{hospital: "h1"}); err == nil {
 			return "withdrawal", fmt.Sprint(w.OrderID, w.Namespace, w.Holds, w.Dated.Unix(), w.Patients, w.KnownAs)
 		}
 	} else if request, flaw := decode(resource); flaw != nil {

@@ -17,7 +17,7 @@ import (
 
 // A cancellation is read only as far as it says which order is meant. The rest describes a dose
 // that is no longer wanted, and to refuse the message for that would let the dose leave.
-// So its reading is given no other field, and no other field counts toward a limit.
+// So its reading is given no other field, and no other field counts toward a limit. Its drug is only compared, if that can be read.
 
 // holdsByControl has the codes of HL7's table 0119 that withdraw an order, and says which of them only hold it.
 var holdsByControl = map[string]bool{
@@ -80,7 +80,7 @@ func (s *site) readCancellation(o *order) *problem {
 	o.withdrawal = pharmacy.Withdrawal{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
 		Why: whyOf(orc, where, code), Holds: holdsByControl[code],
-		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
+		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)), Drugs: r.possibleDrugs(),
 	}
 	o.refusal = s.bar(o.Hospital)
 	o.withdrawal.OnlyIfKnown = o.refusal != nil

@@ -160,6 +160,7 @@ func (r *reading) readResumption() {
 	r.readOrigin()
 	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Origin: o.Origin, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
 	named.Patients, named.PatientAliases = r.possiblePatients()
+	named.Drugs = r.possibleDrugs()
 	o.change = resend.StatusOf(named, o.OrderedAt)
 	if o.change.Status.Status = pharmacy.Active; o.dated.hasNoZone {
 		o.change.Status.AsOf = strings.TrimSuffix(o.OrderedAt, "Z") + unknownOffset
