@@ -40,3 +40,25 @@ func TestNoTwoEventsShareAnIDThoughTheSameIDsAreUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatFailsAgainAfterARestoreHasTheSameEvent(t *testing.T) {
+	c := et.New(t)
+	order := c.Order("o1", "ann", "saline")
+	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "o1", By: "asha", Why: "a slip"}}})
+	restored := c.Backup()
+	forgetAndGoOn(t, restored)
+	restored.Tick(10 * time.Minute)
+	restored.Dispense(restored.Order("other", "bob", "saline"))
+	var uses []uint64
+	for _, cell := range []*et.Cell{c, restored} {
+		cell.Offer(order)
+		page, err := events.Read(cell.ViewOfArchive().Entries, cell.EventStanding(et.Hospital), nil, 9, func(e *wire.TenantEvent) bool { return e.Id == "o1" })
+		if err != nil || len(page.Events) != 1 {
+			t.Fatalf("the events are %v (%v)", page.Events, err)
+		}
+		uses = append(uses, page.Events[0].Use)
+	}
+	if uses[0] != uses[1] {
+		t.Errorf("its uses are %x", uses)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/engine/planning"
 )
 
 // Readers drop repeats by an event's id. So an event that a restored cell tells again must have the id that it had,
@@ -12,11 +14,10 @@ import (
 //
 // It is made only of what a restore gets back. A task has the cell and the number in the id of its first answered
 // call that changes something, or else of its last answered one, since the action logs have those ids. With no
-// such call it has its admission, which is in the backup if it comes back at all. A fact comes back by a resend,
-// so it has its own date.
+// such call it has its admission. No log brings back a fact or a task that failed, but a resend may, so those have their own date.
 
 func (l *Log) useOf(task *Task) uint64 {
-	if task.IsFact {
+	if task.IsFact || task.Result == planning.Failed && l.dateOf(task.Request) != 0 {
 		return l.useByDate(task.Request)
 	}
 	return l.use(task.AdmittedMS, xxhash.Sum64String(task.Cell)+task.Number)
