@@ -122,6 +122,9 @@ paths:
         "409":
           description: Too late. A dose was released, or an incident shows that one was.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: No order has that id, and a prescription that is not stopped does. Nothing changed. Stop that by its status.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -1440,6 +1443,8 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         state: {type: string, enum: [pending, in_doubt, recorded]}
         effect: {$ref: "#/components/schemas/Effect"}
+        counted_under: {type: string, description: "The prescription of the dose that it is, or has come off."}
+        dose: {type: string, description: "The dose that it has come off, if it named only that one's prescription."}
         cell: {type: string}
         position: {type: integer, format: int64}
         moves: {type: integer, format: int64}
@@ -1518,6 +1523,8 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
         effect: {$ref: "#/components/schemas/Effect"}
+        counted_under: {$ref: "#/components/schemas/ID"}
+        dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
@@ -1770,6 +1777,14 @@ components:
         namespace: {type: string}
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
+        notes:
+          type: object
+          description: What a movement has done, as in its record. An event from before format 14 has none.
+          required: [effect]
+          properties:
+            effect: {$ref: "#/components/schemas/Effect"}
+            counted_under: {$ref: "#/components/schemas/ID"}
+            dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}
