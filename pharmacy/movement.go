@@ -159,6 +159,10 @@ func (m movement) record(t *once.Task) error {
 	if err != nil {
 		return err
 	}
+	isRepeat, err := m.isRepeat(t, named)
+	if err != nil {
+		return err
+	}
 
 	// 2. What does it do to the patient's doses?
 	effect, problem, course := NoEffect, m.misfitTo(t, named), ""
@@ -166,9 +170,13 @@ func (m movement) record(t *once.Task) error {
 		named, problem, err = m.latestDose(t)
 	}
 	switch {
+	case isRepeat:
+		problem = ""
 	case m.Kind == Taken && problem == "" && m.isVeryDose(named):
 		effect, course, named.account.Reported = SameDose, named.prescription, true
+		m.markAccount(t, named)
 		named.save(t)
+		err = m.markCourseOfOrder(t)
 	case m.Kind == Taken:
 		effect, problem = NewDose, ""
 		course, err = m.addDose(t)
@@ -327,6 +335,8 @@ func (m movement) misfitTo(t *once.Task, named *pastDose) string {
 	case named.chartedDrug() != m.chartedDrug(),
 		named.patient != m.patient && !(slices.Contains(t.Subject().Linked, named.patient) && slices.Contains(m.Patients, named.patient)):
 		return otherDose
+	case m.Kind != Taken && m.isResolved() && named.at.UnixMilli() > m.LatestDoseMs: // That dose had not left yet.
+		return unknownDose
 	case m.Kind != Taken && m.quantity > named.left():
 		return overdrawnDose
 	}
@@ -352,6 +362,7 @@ func (m movement) addDose(t *once.Task) (id string, _ error) {
 		c.add(m.happenedAt())
 	}
 	c.list(dose, t.AdmittedAt())
+	m.markCourse(t, c)
 	prescriptions.SetTally(t, m.course(), c.Filed, c.Tally)
 	return m.course(), nil
 }
@@ -368,6 +379,7 @@ func (m movement) takeOff(t *once.Task, named *pastDose) (err error) {
 		isWhollyOff = listed.Off == listed.Quantity
 	} else {
 		named.account.Off += m.quantity
+		m.markAccount(t, named)
 		named.save(t)
 		isWhollyOff = named.left() == 0
 	}

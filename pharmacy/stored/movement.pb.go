@@ -155,7 +155,10 @@ type Account struct {
 	// How much has come off it.
 	Off int64 `protobuf:"varint,2,opt,name=off,proto3" json:"off,omitempty"`
 	// A removal has been taken for it.
-	Reported      bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	Reported bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	// The marks of the movements that have been, or have come off, the dose, and how much of off is by those. See pharmacy/repeat.go.
+	Movements     []uint32 `protobuf:"fixed32,1410,rep,packed,name=movements,proto3" json:"movements,omitempty"`
+	MarkedOff     int64    `protobuf:"varint,1411,opt,name=marked_off,json=markedOff,proto3" json:"marked_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,20 @@ func (x *Account) GetReported() bool {
 	return false
 }
 
+func (x *Account) GetMovements() []uint32 {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *Account) GetMarkedOff() int64 {
+	if x != nil {
+		return x.MarkedOff
+	}
+	return 0
+}
+
 var File_movement_proto protoreflect.FileDescriptor
 
 const file_movement_proto_rawDesc = "" +
@@ -228,12 +245,15 @@ const file_movement_proto_rawDesc = "" +
 	"\vis_anothers\x18\a \x01(\bR\n" +
 	"isAnothers\x12$\n" +
 	"\x0elatest_dose_ms\x18\b \x01(\x03R\flatestDoseMs\x12\x16\n" +
-	"\x06linked\x18\t \x03(\tR\x06linked\"X\n" +
+	"\x06linked\x18\t \x03(\tR\x06linked\"\x97\x01\n" +
 	"\aAccount\x12\x1f\n" +
 	"\vadmitted_ms\x18\x01 \x01(\x03R\n" +
 	"admittedMs\x12\x10\n" +
 	"\x03off\x18\x02 \x01(\x03R\x03off\x12\x1a\n" +
-	"\breported\x18\x03 \x01(\bR\breportedB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
+	"\breported\x18\x03 \x01(\bR\breported\x12\x1d\n" +
+	"\tmovements\x18\x82\v \x03(\aR\tmovements\x12\x1e\n" +
+	"\n" +
+	"marked_off\x18\x83\v \x01(\x03R\tmarkedOffB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (
 	file_movement_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@
 package stored
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -154,6 +155,24 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkedOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedOff))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.Movements) > 0 {
+		for iNdEx := len(m.Movements) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Movements[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Movements)*4))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Reported {
 		i--
 		if m.Reported {
@@ -244,6 +263,12 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.Reported {
 		n += 2
+	}
+	if len(m.Movements) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Movements)*4)) + len(m.Movements)*4
+	}
+	if m.MarkedOff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarkedOff))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -698,6 +723,77 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reported = bool(v != 0)
+		case 1410:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Movements = append(m.Movements, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Movements) == 0 {
+					m.Movements = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Movements = append(m.Movements, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Movements", wireType)
+			}
+		case 1411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedOff", wireType)
+			}
+			m.MarkedOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkedOff |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

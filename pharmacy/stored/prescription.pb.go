@@ -558,7 +558,9 @@ type Course struct {
 	// pharmacy/coursedoses.go explains these.
 	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
 	// How many doses have come off and left their times.
-	Doubted       int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
+	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *Course) GetDoubted() int64 {
 		return x.Doubted
 	}
 	return 0
+}
+
+func (x *Course) GetRemovals() []uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
 }
 
 // Listed is one dose of a course.
@@ -798,13 +807,14 @@ const file_prescription_proto_rawDesc = "" +
 	"\aSTOPPED\x10\x02\",\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\x9b\x01\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\xb8\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
 	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\x03R\adoubted\"\xfd\x01\n" +
+	"\adoubted\x18\x05 \x01(\x03R\adoubted\x12\x1b\n" +
+	"\bremovals\x18\x82\v \x03(\aR\bremovals\"\xfd\x01\n" +
 	"\x06Listed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +

@@ -5,6 +5,7 @@
 package stored
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -476,6 +477,17 @@ func (m *Course) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Removals) > 0 {
+		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Removals[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Removals)*4))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Doubted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubted))
 		i--
@@ -835,6 +847,9 @@ func (m *Course) SizeVT() (n int) {
 	}
 	if m.Doubted != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubted))
+	}
+	if len(m.Removals) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Removals)*4)) + len(m.Removals)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2298,6 +2313,58 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 1410:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Removals = append(m.Removals, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Removals) == 0 {
+					m.Removals = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Removals = append(m.Removals, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removals", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -37,6 +37,8 @@ type Evidence struct {
 	Window time.Duration
 	// Retention is how long a record must be kept: 7 days.
 	Retention time.Duration
+	// Ahead is how much later than a return or a waste its dose may be: 5 minutes.
+	Ahead time.Duration
 	// ClockSlack is how far a cell's time may be from the history's: 5 seconds.
 	ClockSlack time.Duration
 	// Longer and Shorter are how far from the window a dose may have counted. They are
@@ -76,6 +78,7 @@ type Parts struct {
 // A run under total ordering must come as a single part.
 func (p *Parts) Add(evidence Evidence) {
 	evidence.Window = cmp.Or(evidence.Window, 24*time.Hour)
+	evidence.Ahead = cmp.Or(evidence.Ahead, 5*time.Minute)
 	evidence.Retention = cmp.Or(evidence.Retention, 7*24*time.Hour)
 	evidence.ClockSlack = cmp.Or(evidence.ClockSlack, DefaultClockSlack)
 	evidence.SearchLimit = cmp.Or(evidence.SearchLimit, 30*time.Second)

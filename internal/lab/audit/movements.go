@@ -158,7 +158,9 @@ func (h *hospital) checkEffect(m *order) {
 		if fits == yes && h.mayHaveExpired(named, m.seenUS) || named.isMovement() && named.effect() == "" {
 			fits = maybe
 		}
-		fits = min(fits, m.fitsWhatIsLeftOf(named))
+		if fits = min(fits, m.fitsWhatIsLeftOf(named)); m.fields.Kind != taken {
+			fits = min(fits, h.hadLeftBy(named, m))
+		}
 	}
 	ifFits, otherwise := cameOff, noEffect
 	if m.fields.Kind == taken {
@@ -167,6 +169,16 @@ func (h *hospital) checkEffect(m *order) {
 	if !(effect == ifFits && fits != no || effect == otherwise && fits != yes) {
 		h.found.add(Serial, "wrong_effect", fmt.Sprintf("%+v had the effect %s", m.fields, effect), m, named)
 	}
+}
+
+// hadLeftBy says whether a dose is early enough for a return or a waste. One that has not asked the formulary may be a repeat, and then has no leeway.
+func (h *hospital) hadLeftBy(dose, m *order) certainty {
+	atUS := m.countsFrom().fromUS
+	hadLeft := dose.countsFrom().liesIn(period{0, atUS + h.Ahead.Microseconds()})
+	if m.agreed[formulary] == nil {
+		return min(hadLeft, max(maybe, dose.countsFrom().liesIn(period{0, atUS})))
+	}
+	return hadLeft
 }
 
 func (m *order) fitsWhatIsLeftOf(dose *order) certainty {

@@ -4,17 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // A number means an order or a prescription only if the message's patient and drug fit that one. A movement's record says
 // what the cell took its numbers for. That is held against the contract here, and everything else goes by it.
 
-const (
-	// aheadUS is the default of orders.ahead, and listedDoses how many of a course's latest a return can find.
-	aheadUS     = int64(5 * time.Minute / time.Microsecond)
-	listedDoses = 16
-)
+// listedDoses is how many of a course's latest a return can find.
+const listedDoses = 16
 
 // resolved returns a record of the movement that shows its effect, or nil.
 func (o *order) resolved() *record {
@@ -160,7 +156,7 @@ func (h *hospital) couldMean(m, dose *order) certainty {
 	least, most := dose.left(before(m))
 	could := min(
 		precedes(dose, m), dose.isDose(), h.fitsOrder(m, dose), period{int64(least), int64(most)}.liesIn(period{int64(m.fields.Quantity), never}),
-		dose.countsFrom().liesIn(period{0, m.countsFrom().fromUS + aheadUS}),
+		h.hadLeftBy(dose, m),
 	)
 	meant := h.meantCourses(m)
 	p := h.prescription(meant[0])

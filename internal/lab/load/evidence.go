@@ -30,6 +30,7 @@ func findEvidence(deployment *config.Deployment, named map[string]string, reassi
 		Serves:     servesOf(deployment, reassigned),
 		Window:     deployment.Tasks.Window.Duration,
 		Retention:  deployment.Tasks.Retention.Duration,
+		Ahead:      deployment.Tasks.Ahead.Duration,
 		Total:      deployment.Ordering == config.OrderingTotal,
 		Repeatable: slices.ContainsFunc(deployment.Systems, func(system config.System) bool { return system.Repeatable }),
 	}

@@ -18,7 +18,7 @@ import (
 // runAudit shows the audit only what can be seen from outside.
 func runAudit(run workload.Evidence) (map[string]int, error) {
 	evidence := audit.Evidence{
-		Actions: run.Actions, Window: run.Window, Retention: run.Retention, Total: run.Total, Stock: run.Supply,
+		Actions: run.Actions, Window: run.Window, Retention: run.Retention, Ahead: run.Ahead, Total: run.Total, Stock: run.Supply,
 		ClockSlack: audit.DefaultClockSlack + run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 		Repeatable: slices.Contains(run.Repeatable, "formulary"),
 	}

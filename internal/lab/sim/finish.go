@@ -229,7 +229,7 @@ func (w *world) demandAgreement() {
 func (w *world) audit(stored func(string, engine.Claim) ([]byte, error), excused map[string]bool) {
 	evidence := workload.Evidence{
 		Attempts: w.attempts, Revisions: w.revisions(), Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
-		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Supply: w.setup.supply,
+		Window: w.setup.window, Retention: w.setup.retention, Ahead: w.setup.ahead, Total: w.setup.total, Supply: w.setup.supply,
 	}
 	w.allowForWrongTime(&evidence)
 	for _, s := range w.systems {

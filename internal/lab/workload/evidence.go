@@ -59,7 +59,7 @@ type Evidence struct {
 	// End is the true time at which the run ended.
 	End time.Time
 
-	Window, Retention time.Duration
+	Window, Retention, Ahead time.Duration
 	// Total says that the cells used total ordering.
 	Total bool
 	// Repeatable names the systems whose read-only calls may have been made again.
