@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -17,15 +18,15 @@ import (
 type Versions struct {
 	Cell *wire.CellVersion
 	Own  *wire.Versions
-	// Shims has those that are in touch, by name.
-	Shims map[string]*wire.Versions
+	// Shims and Spares have those that are in touch, by name.
+	Shims, Spares map[string]*wire.Versions
 	// Awaited, unless empty, is a system that a newer version calls, and that no shim is ready to reach.
 	Awaited string
 }
 
 // Versions returns the replica's own view.
 func (r *Replica) Versions() Versions {
-	v := Versions{Cell: r.view.version, Own: r.Rules.Versions(), Shims: map[string]*wire.Versions{}}
+	v := Versions{Cell: r.view.version, Own: r.Rules.Versions(), Shims: map[string]*wire.Versions{}, Spares: r.vigil.Builds(r.Machines)}
 	for _, link := range r.shims {
 		if r.isCurrent(link) {
 			v.Shims[link.name] = link.versions
@@ -56,6 +57,11 @@ func (r *Replica) commonVersion() *wire.CellVersion {
 		} else if name != engine.OtherCells {
 			return nil
 		}
+	}
+	// A silent spare may be lost for good, so it holds nothing back. It gets no name if it returns on an older build.
+	builds := r.vigil.Builds(r.Machines)
+	for _, spare := range slices.Sorted(maps.Keys(builds)) {
+		common = common.Meet(builds[spare].GetNewest())
 	}
 	common.Rules, _ = r.newestServed(common.Rules)
 	return common

@@ -3898,7 +3898,9 @@ type LogHead struct {
 	// The replica holds a charter that is not yet spent. See replica/charter.go.
 	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// The machine on which the disk was last trusted, or zero. See replica/loss.go.
-	Machine       uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The last markers that the disk left where it has run before, oldest first.
+	Left          []*Marker `protobuf:"bytes,462,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4022,6 +4024,13 @@ func (x *LogHead) GetMachine() uint64 {
 		return x.Machine
 	}
 	return 0
+}
+
+func (x *LogHead) GetLeft() []*Marker {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -4684,7 +4693,7 @@ const file_state_proto_rawDesc = "" +
 	"\runsent_number\x18\xbd\n" +
 	" \x01(\x04R\funsentNumber\x12\"\n" +
 	"\fforwarded_ms\x18\xbe\n" +
-	" \x01(\x03R\vforwardedMs\"\x87\x03\n" +
+	" \x01(\x03R\vforwardedMs\"\xad\x03\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -4701,7 +4710,8 @@ const file_state_proto_rawDesc = "" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
 	"outvotedBy\x12\x1d\n" +
 	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12\x19\n" +
-	"\amachine\x18\xad\x02 \x01(\x06R\amachine\"\xc2\x01\n" +
+	"\amachine\x18\xad\x02 \x01(\x06R\amachine\x12$\n" +
+	"\x04left\x18\xce\x03 \x03(\v2\x0f.unidose.MarkerR\x04left\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +
@@ -4860,13 +4870,14 @@ var file_state_proto_depIdxs = []int32{
 	12, // 60: unidose.Binding.recipient:type_name -> unidose.Recipient
 	30, // 61: unidose.LogHead.marker:type_name -> unidose.Marker
 	30, // 62: unidose.LogHead.inherited:type_name -> unidose.Marker
-	28, // 63: unidose.LogFrame.head:type_name -> unidose.LogHead
-	32, // 64: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	30, // 63: unidose.LogHead.left:type_name -> unidose.Marker
+	28, // 64: unidose.LogFrame.head:type_name -> unidose.LogHead
+	32, // 65: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

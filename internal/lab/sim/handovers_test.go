@@ -9,19 +9,35 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 func hasSpares(s setup) bool { return s.spareZones != nil }
 
-func TestFreshSeedsWithSpares(t *testing.T) {
+func restoresWithSpares(s setup) bool { return hasSpares(s) && s.restore }
+
+// sweepAmong plays only the seeds that draw such a setup.
+func sweepAmong(t *testing.T, kind string, count int, load *workload.Workload, wanted func(setup) bool) {
 	t.Parallel()
-	reached := sweepFresh(t, "with spares", *seeds/4, func(seed uint64) Result {
+	reached := sweepFresh(t, kind, count, func(seed uint64) Result {
 		// Each seed has a stretch of its own to look in.
-		for seed *= 1 << 10; !hasSpares(drawSetup(pharmacysim.Workload, seed)); seed++ {
+		for seed *= 1 << 10; !wanted(drawSetup(load, seed)); seed++ {
 		}
-		return Run(pharmacysim.Workload, seed, nil)
+		return Run(load, seed, nil)
 	})
 	t.Logf("they reached:\n%v", reached)
+}
+
+func TestFreshSeedsWithSpares(t *testing.T) {
+	sweepAmong(t, "with spares", *seeds/4, pharmacysim.Workload, hasSpares)
+}
+
+func TestFreshSeedsWithSparesAndRestores(t *testing.T) {
+	sweepAmong(t, "with spares", *seeds/16, pharmacysim.Workload, restoresWithSpares)
+}
+
+func TestFreshSeedsWithSparesAndUpgrades(t *testing.T) {
+	sweepAmong(t, "versions with spares", *seeds/16, twoVersions, func(s setup) bool { return hasSpares(s) && s.upgradeFrom != nil })
 }
 
 func sparedSetup(zones ...string) setup {
@@ -112,13 +128,14 @@ func TestAMachineTakesItsNameBackIfItsSuccessorIsLostFirst(t *testing.T) {
 }
 
 // returnsAsItsNameIsProposed has a holder come back while only two disks have the entry that takes its name.
-func (s scene) returnsAsItsNameIsProposed() (knowing, lagging []*replicaNode, mend func()) {
+// The two that lag hear neither those three, nor the others that are given.
+func (s scene) returnsAsItsNameIsProposed(unheard ...*process) (knowing, lagging []*replicaNode, mend func()) {
 	replicas, spare := s.cell.leaderFirst(), s.cell.hosts[len(s.cell.hosts)-1].idle
 	knowing, old, lagging := replicas[:2], replicas[2], replicas[3:]
 	spare.kill()
 	returns := s.isolate(old.process)
 	s.wait(2 * s.setup.replaceAfter)
-	mend = s.cut(processesOf(replicas[:3]...), processesOf(lagging...))
+	mend = s.cut(append(processesOf(replicas[:3]...), unheard...), processesOf(lagging...))
 	spare.start()
 	s.placed(plainDrug)
 	s.await("the handover is proposed", func() bool {
@@ -142,6 +159,16 @@ func emptyDisks(replicas []*replicaNode) {
 func TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost(t *testing.T) {
 	play(t, sparedSetup("z4"), func(s scene) {
 		knowing, _, mend := s.returnsAsItsNameIsProposed()
+		mend()
+		emptyDisks(knowing)
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+// The two that lag would otherwise hear of a handover from the spare, which could then copy the log in time.
+func TestAHandoverForgetsNothingThoughItsSpareIsUnheardToo(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		knowing, _, mend := s.returnsAsItsNameIsProposed(s.cell.hosts[len(s.cell.hosts)-1].idle)
 		mend()
 		emptyDisks(knowing)
 		s.awaitDispensed(s.placed(plainDrug))
