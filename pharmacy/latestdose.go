@@ -9,9 +9,12 @@ import (
 
 // This file finds the dose of a return or a waste that names only its prescription. Many cabinets know no other number.
 
-// mayNameOnlyItsCourse is true too of one that gives a single number for both, which may be no released order's.
+// mayNameOnlyItsCourse is true too of one that gives a single number for both, unless that is an order's under another prescription.
 func (m movement) mayNameOnlyItsCourse() bool {
-	return m.Kind != Taken && m.isResolved() && m.prescription != "" && (m.OrderId == "" || m.prescription == once.SendersID(m.OrderId))
+	if m.Kind == Taken || !m.isResolved() || m.prescription == "" {
+		return false
+	}
+	return m.OrderId == "" || m.prescription == once.SendersID(m.OrderId) && m.course() == m.prescription
 }
 
 // latestDose returns the latest of the course's that has enough left, or why there is none.
@@ -24,7 +27,7 @@ func (m movement) latestDose(t *once.Task) (found *pastDose, problem string, err
 		return nil, otherDose, nil
 	case m.MayRepeat && slices.ContainsFunc(c.Tally.Listed, func(dose *stored.Listed) bool { return slices.Contains(dose.Movements, t.ID()) }):
 		return nil, "", nil // It has come off one already, and its record has since expired.
-	case !c.hasRoom():
+	case c.Terms.Terms == nil && len(m.Patients) > 0, !c.hasRoom(): // The first: its number is only an order's, which has released nothing.
 		return nil, unknownDose, nil
 	}
 	problem = unknownDose

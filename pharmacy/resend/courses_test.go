@@ -121,3 +121,15 @@ func TestTwoReportsWithOneNumberAndTwoTimesAreTwoMovements(t *testing.T) {
 		t.Errorf("other content at the same time got %v", cmp.Or(first, second))
 	}
 }
+
+func TestAReturnWhoseNumberIsOnlyAnOrdersComesOffNoOtherDose(t *testing.T) {
+	for _, prescription := range []string{"", "rx"} {
+		w := newWard(t)
+		w.must(w.prescribe(w.terms(mention{"rx", "ann", "d0001", ""}, 1, 0)))
+		w.must(w.place(mention{"1", "ann", "d0001", ""}, prescription))
+		m := pharmacy.Movement{ID: "m1", Kind: pharmacy.Taken, Patient: "ann", Drug: "d0001", OrderID: "1", Prescription: "1"}
+		w.report(m)
+		m.ID, m.Kind = "m2", pharmacy.Returned
+		w.want("the effect", w.report(m).Effect, pharmacy.NoEffect)
+	}
+}

@@ -145,14 +145,11 @@ func (h *hospital) checkCourse(m *order) {
 
 // dosesOfItsCourse returns those that a return or a waste may come off without naming them.
 func (h *hospital) dosesOfItsCourse(m *order) (doses []*order) {
-	if !m.mayNameOnlyAPrescription() {
+	if !m.mayNameOnlyAPrescription() || !slices.Contains(h.meantCourses(m), m.fields.Prescription) {
 		return nil
 	}
-	for _, id := range h.meantCourses(m) {
-		p := h.prescription(id)
-		doses = slices.Concat(doses, p.doses, p.strays)
-	}
-	return doses
+	p := h.prescription(m.fields.Prescription)
+	return slices.Concat(p.doses, p.strays)
 }
 
 // couldMean says whether such a movement could come off that dose of its course.
@@ -162,10 +159,11 @@ func (h *hospital) couldMean(m, dose *order) certainty {
 		precedes(dose, m), dose.isDose(), h.fitsOrder(m, dose), period{int64(least), int64(most)}.liesIn(period{int64(m.fields.Quantity), never}),
 		dose.countsFrom().liesIn(period{0, m.countsFrom().fromUS + aheadUS}),
 	)
-	meant := h.meantCourses(m)
-	p := h.prescription(meant[0])
+	p, named := h.prescription(m.fields.Prescription), h.byID[m.fields.Of]
+	hadTerms := slices.ContainsFunc(p.lives[0].messages, func(terms *message) bool { return terms.Status == "" && terms.doneUS < m.sentUS })
+	isNoOrders := len(h.meantCourses(m)) == 1 && (hadTerms || named == nil || h.fitsOrder(m, named) == no)
 	isLater := func(other *order) bool { return other.countsFrom().toUS >= dose.countsFrom().fromUS }
-	isFound := len(meant) == 1 && slices.Contains(p.doses, dose) && !slices.Contains(p.unsure, dose) && h.allows(p, m) == yes &&
+	isFound := isNoOrders && slices.Contains(p.doses, dose) && !slices.Contains(p.unsure, dose) && h.allows(p, m) == yes &&
 		len(slices.DeleteFunc(slices.Concat(p.doses, p.strays), func(other *order) bool { return !isLater(other) })) <= listedDoses
 	if !isFound || h.mayHaveExpired(dose, m.seenUS) || p.mayEndUS(0) <= m.seenUS {
 		return min(could, maybe)
