@@ -76,8 +76,11 @@ func (m movement) isResentBy(other movement) bool {
 func receive(o *order, arrival once.Arrival[order]) {
 	m, ids := o.asMovement(), append([]string{o.patient}, arrival.Subject.Linked...)
 	m.MayRepeat, m.LatestDoseMs = arrival.MayRepeat, max(1, m.happenedAt().UnixMilli())
-	if !m.MayRepeat { // The cabinet's clock may be behind the cell's.
+	switch {
+	case !m.MayRepeat: // The cabinet's clock may be behind the cell's.
 		m.LatestDoseMs += arrival.Ahead.Milliseconds()
+	case m.happenedAt().Nanosecond() == 0: // A time with no fraction stands for its whole second.
+		m.LatestDoseMs += min(time.Second-time.Millisecond, arrival.Ahead).Milliseconds()
 	}
 	switch named := arrival.Named; {
 	case named == nil:

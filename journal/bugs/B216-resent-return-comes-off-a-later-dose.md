@@ -7,6 +7,7 @@
 **Cause** Nothing compared a return's time with its dose's.
 
 **Fix** Nothing comes off a dose that is later by over `orders.ahead`, which allows for the cabinet's clock. One that may be a repeat has no such leeway. It raises `unknown_dose`.
+A time with no fraction stands for its whole second. Our first fix lacked that, and a test of restores lost a return that had followed its dose within the second.
 `audit` now holds returns to that rule, by the run's own `orders.ahead`.
 
 **Test** `TestNothingComesOffADoseThatLeftAfterIt`.
