@@ -32,6 +32,7 @@ func (n Notice) Check() (err error) {
 type Noticed struct {
 	// Unsettled is as in a Linkage. Unlinked says that a pharmacist has undone the link since its date.
 	Unsettled, Unlinked bool
+	UnlinkedAsOf        time.Time
 	Movement            *MovementRecord
 }
 
@@ -40,7 +41,11 @@ func (s Service) Notify(ctx context.Context, grant once.Grant, hospital string, 
 	switch {
 	case n.Link != nil:
 		shown, err := s.Link(ctx, grant, *n.Link, wait)
-		return Noticed{Unsettled: err == nil && shown.Unsettled, Unlinked: err == nil && !shown.Linked}, err
+		if err != nil {
+			return Noticed{}, err
+		}
+		asOf, _ := ParseDate(shown.AsOf)
+		return Noticed{Unsettled: shown.Unsettled, Unlinked: !shown.Linked, UnlinkedAsOf: asOf}, nil
 	case n.Discharge != nil:
 		shown, err := s.Discharge(ctx, grant, *n.Discharge, wait)
 		return Noticed{Unsettled: err == nil && shown.Unsettled}, err

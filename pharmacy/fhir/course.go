@@ -67,22 +67,34 @@ func kindAt(vocabulary *intake.Vocabulary, intent string) intake.Kind {
 
 func (t *translation) isPrescription() bool { return t.Kind() == intake.Prescription }
 
-// prescriptionsNamed returns the id of each MedicationRequest that this one is based on. An identifier
-// is surer than a reference, which may be to the sender's own server.
+// prescriptionsNamed returns the id of each MedicationRequest that this one is based on.
 func (t *translation) prescriptionsNamed() (ids []string) {
 	for _, parent := range t.BasedOn {
-		given, found := identifierOf(parent), requestReference.FindStringSubmatch(text(parent.Reference))
-		isOfAnotherType := parent.Type != nil && *parent.Type != root ||
-			parent.Reference != nil && found == nil && !conditionalReference.MatchString(*parent.Reference)
-		switch {
-		case isOfAnotherType:
-		case given != nil && (found == nil || t.keys.present.fits(*given, []r4.Identifier{*given})):
-			ids = append(ids, idIn(text(given.Value)))
-		case found != nil:
-			ids = append(ids, orderID(found[1]))
+		if id, _ := t.requestIn(parent); id != "" {
+			ids = append(ids, id)
 		}
 	}
 	return slices.Compact(ids)
+}
+
+// requestIn returns the id of the MedicationRequest that a reference names, or "". An identifier that fits the hospital's key is
+// surer than a reference, which may be to the sender's own server. mayBeKey is false if there is only one that says it is another number.
+func (t *translation) requestIn(named r4.Reference) (id string, mayBeKey bool) {
+	given, found := identifierOf(named), requestReference.FindStringSubmatch(text(named.Reference))
+	isOfAnotherType := named.Type != nil && *named.Type != root ||
+		named.Reference != nil && found == nil && !conditionalReference.MatchString(*named.Reference)
+	switch key := t.keys.present.key; {
+	case isOfAnotherType:
+	case given != nil && key.fits(*given, []r4.Identifier{*given}):
+		return idIn(text(given.Value)), true
+	case found != nil:
+		return orderID(found[1]), true
+	case given != nil && isURI(string(key)):
+		return idIn(text(given.Value)), text(given.System) == ""
+	case given != nil:
+		return idIn(text(given.Value)), !isPlacers(*given) && !isFillers(*given)
+	}
+	return "", false
 }
 
 // readTaking reads which prescription a dose is taken against, and by whom.

@@ -1,13 +1,51 @@
 package fhir
 
 import (
+	"regexp"
 	"slices"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // endedStays has the statuses of an Encounter that is over, or never was.
 var endedStays = []string{"finished", "cancelled", "entered-in-error"}
+
+// goingOn has those of one that is still to come, or has not ended.
+var goingOn = []string{"planned", "arrived", "triaged", "in-progress", "onleave", "unknown"}
+
+// encounterReference matches one that is relative or absolute, and with or without a version.
+var encounterReference = regexp.MustCompile(`(?:^|/)Encounter/([^/]+)`)
+
+// visit returns "" unless the request gives its Encounter a name that the Encounter's own message can have.
+func (t *translation) visit() string {
+	named := t.sent.get("encounter")
+	reference := named.get("reference").text()
+	if found := encounterReference.FindStringSubmatch(reference); found != nil {
+		return intake.VisitNamed(found[1])
+	}
+	for _, resource := range t.sent.get("contained").items() {
+		if "#"+resource.get("id").text() == reference && !named.get("identifier").exists() {
+			named = resource
+		}
+	}
+	if given := identifiersIn(named); len(given) > 0 {
+		return intake.VisitNamed(idIn(text(given[0].Value)))
+	}
+	return ""
+}
+
+// encounterFor returns what visit would read as the same.
+func encounterFor(visit string) *r4.Reference {
+	switch {
+	case visit == "":
+		return nil
+	case isValidID(visit):
+		return &r4.Reference{Reference: new("Encounter/" + visit)}
+	}
+	return &r4.Reference{Identifier: &r4.Identifier{Value: &visit}}
+}
 
 // readEncounter is for the order's own, if that is contained. Any other may be an earlier stay.
 func (t *translation) readEncounter() {

@@ -33,19 +33,19 @@ type medicationDispense struct {
 var dispenseModel = modelOf(reflect.TypeFor[medicationDispense](), map[reflect.Type]*model{})
 
 var noticeKinds = map[string]noticeKind{
-	"Patient":            {read: (*translation).readLinks},
+	"Patient":            {read: (*translation).readPatient},
 	"Encounter":          {read: (*translation).readDischarge},
 	"MedicationDispense": {dispenseModel, (*translation).readRemoval},
 }
 
 var errNoProfile = refuse(http.StatusMethodNotAllowed, r4.IssueTypeNotSupported, "only a hospital whose vocabulary has profile = true takes this resource")
 
-// maxLinks bounds those of one Patient.
+// maxLinks bounds those of one Patient, and the names of one Encounter.
 const maxLinks = 32
 
 // readNotices reads the parts that it shares with a request as a request's are read, and then renames them.
-func (d *door) readNotices(hospital, kind, id string, resource node) ([]pharmacy.Notice, error) {
-	vocabulary := d.vocabularies.Of(hospital)
+func (d *door) readNotices(keys keys, kind, id string, resource node) ([]pharmacy.Notice, error) {
+	vocabulary := d.vocabularies.Of(keys.hospital)
 	switch said, ok := kindOf(resource); {
 	case !vocabulary.HasProfile():
 		return nil, errNoProfile
@@ -59,7 +59,7 @@ func (d *door) readNotices(hospital, kind, id string, resource node) ([]pharmacy
 	if err := cmp.Or(checkShapeAt(kind, resource, noticeKinds[kind].model), refuseUnreal(resource)); err != nil {
 		return nil, err
 	}
-	t := &translation{Draft: vocabulary.NewDraft(), medicationRequest: &medicationRequest{sent: resource}, settings: d.tables.FHIR, keys: keys{hospital: hospital}}
+	t := &translation{Draft: vocabulary.NewDraft(), medicationRequest: &medicationRequest{sent: resource}, settings: d.tables.FHIR, keys: keys}
 	notices := noticeKinds[kind].read(t)
 	rename := strings.NewReplacer(dispensePath+".performer", kind+".location", dispensePath, kind, root, kind)
 	for i := range t.Problems {
@@ -77,23 +77,16 @@ func (t *translation) patientIn(element node) string {
 	return t.patient(t.keys.hospital)
 }
 
-// readLinks passes over a link of the type seealso, which does not say that the two are one.
-func (t *translation) readLinks() (notices []pharmacy.Notice) {
-	var own []intake.Identifier
-	for _, identifier := range identifiersIn(t.sent) {
-		if identifier.Use == nil || identifier.Use.Code() != "old" {
-			own = append(own, patientIdentifier(identifier))
-		}
-	}
-	if id := t.sent.get("id").text(); len(own) == 0 {
-		own = []intake.Identifier{{Value: id, Authority: []string{intake.PatientIDs}}}
-	}
+// These are the types of a Patient's link. The last does not say that the two are one, and may lead to a relative.
+var joiningLinks, mereLink = []string{"replaced-by", "replaces", "refer"}, "seealso"
+
+func (t *translation) readPatient() (notices []pharmacy.Notice) {
 	for _, link := range t.sent.get("link").items() {
-		if kind := link.get("type").text(); slices.Contains([]string{"replaced-by", "replaces"}, kind) {
-			notices = append(notices, pharmacy.Notice{Link: &pharmacy.Link{
-				Hospital: t.keys.hospital, Patient: t.Patient(identifierPath, t.keys.hospital, own...), SameAs: t.patientIn(link.get("other")),
-				AsOf: cmp.Or(asOfIn(t.sent), pharmacy.Undated), Why: "Patient.link is " + kind,
-			}})
+		kind := link.get("type").text()
+		if slices.Contains(joiningLinks, kind) {
+			notices = append(notices, pharmacy.Notice{Link: t.linkTo(link.get("other"), kind)})
+		} else if kind != mereLink {
+			t.Malformed(root+".link.type", "must be "+strings.Join(joiningLinks, ", ")+" or "+mereLink)
 		}
 		if len(notices) > maxLinks {
 			t.Refuse(root+".link", "has too many")
@@ -103,18 +96,68 @@ func (t *translation) readLinks() (notices []pharmacy.Notice) {
 	for i := range t.Problems {
 		t.Problems[i].Where = strings.Replace(t.Problems[i].Where, ".subject", ".link.other", 1)
 	}
+	if when := t.sent.get("deceasedDateTime"); when.exists() || mayBeTrue(t.sent.get("deceasedBoolean")) {
+		death := &pharmacy.Discharge{Hospital: t.keys.hospital, Patient: t.ownNumber("", true), Visit: "deceased", At: asOfIn(t.sent), Died: true}
+		if death.At == "" {
+			death.At = t.instant("deceasedDateTime")
+		}
+		notices = append(notices, pharmacy.Notice{Discharge: death})
+	}
 	return notices
 }
 
-func (t *translation) readDischarge() []pharmacy.Notice {
-	if t.sent.get("status").text() != "finished" {
+// linkTo takes both ends from one kind of number. A resource's id and a record number may each be somebody else's number of the other kind.
+func (t *translation) linkTo(other node, kind string) *pharmacy.Link {
+	sameAs := t.patientIn(other)
+	byID := t.IsOwn(intake.Identifier{Value: text(t.Subject.Reference), Authority: []string{intake.PatientIDs}})
+	return &pharmacy.Link{
+		Hospital: t.keys.hospital, Patient: t.ownNumber(sameAs, byID), SameAs: sameAs, AsOf: cmp.Or(asOfIn(t.sent), pharmacy.Undated), Why: "Patient.link is " + kind,
+	}
+}
+
+// ownNumber reads a Patient's identifiers, and perhaps its id, as an order's subject is read. So two that differ are refused.
+func (t *translation) ownNumber(former string, withID bool) string {
+	var numbers []intake.Identifier
+	if withID {
+		numbers = append(numbers, intake.Identifier{Value: t.sent.get("id").text(), Authority: []string{intake.PatientIDs}})
+	}
+	for _, identifier := range t.sent.get("identifier").items() {
+		if identifier.get("use").text() != "old" {
+			numbers = append(numbers, patientIdentifier(identifierIn(identifier)))
+		}
+	}
+	return t.PatientBesides(former, identifierPath, t.keys.hospital, numbers...)
+}
+
+// readDischarge has one for each of the visit's names, since a prescription may have given any.
+func (t *translation) readDischarge() (notices []pharmacy.Notice) {
+	died := intake.IsDeath(wordings(leniently[r4.CodeableConcept](t.sent.get("hospitalization").get("dischargeDisposition")))...)
+	switch status := t.sent.get("status").text(); {
+	case t.sent.get("partOf").exists() && !died, slices.Contains(goingOn, status):
+		return nil
+	case status != "finished":
+		t.Refuse(root+".status", "must be finished, or say that the visit is to come or goes on: no other stops a prescription here")
 		return nil
 	}
-	discharge := &pharmacy.Discharge{Hospital: t.keys.hospital, Patient: t.patientIn(t.sent.get("subject")), At: t.instant("period", "end")}
-	if discharge.Visit = t.sent.get("id").text(); once.CheckName("", discharge.Visit) != nil {
-		discharge.Visit = intake.NameFor(discharge.Visit, discharge.At)
+	class := t.sent.get("class")
+	d := pharmacy.Discharge{
+		Hospital: t.keys.hospital, Patient: t.patientIn(t.sent.get("subject")), At: t.instant("period", "end"),
+		Died: died, Outpatient: !died && intake.IsOutpatient(cmp.Or(class.get("code").text(), class.get("display").text())),
 	}
-	return []pharmacy.Notice{{Discharge: discharge}}
+	names := []string{cmp.Or(t.sent.get("id").text(), intake.NameFor("", d.At))}
+	for _, identifier := range identifiersIn(t.sent) {
+		if name := idIn(text(identifier.Value)); name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	if len(names) > maxLinks {
+		t.Refuse(identifierPath, "has too many")
+	}
+	for _, name := range names {
+		d.Visit = intake.VisitNamed(name)
+		notices = append(notices, pharmacy.Notice{Discharge: new(d)})
+	}
+	return notices
 }
 
 func (t *translation) instant(names ...string) string {
@@ -150,7 +193,7 @@ func (t *translation) readRemoval() []pharmacy.Notice {
 		Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), At: t.instant("whenHandedOver"), By: pharmacy.Nobody,
 	}
 	if len(dispense.Identifier) == 1 {
-		m.ID = text(dispense.Identifier[0].Value)
+		m.ID = idIn(text(dispense.Identifier[0].Value))
 	}
 	if len(dispense.Identifier) > 1 || m.ID == "" {
 		t.Malformed(identifierPath, "must be given once, with the cabinet's own number, so that a resend is known")
@@ -166,12 +209,16 @@ func (t *translation) readRemoval() []pharmacy.Notice {
 	return []pharmacy.Notice{{Movement: m}}
 }
 
+// requestNamedBy refuses a number that is not the hospital's key. Under that, the removal would not find its dose, and be a second one.
 func (t *translation) requestNamedBy(reference r4.Reference) string {
-	id, ok := t.target(&reference, root, root+".authorizingPrescription")
-	if ok && reference.Identifier != nil {
-		return text(reference.Identifier.Value)
+	const path = root + ".authorizingPrescription"
+	id, isKey := t.requestIn(reference)
+	if id == "" {
+		t.Refuse(path, "must refer to "+root+"/ID, or have its identifier")
+	} else if !isKey {
+		t.Refuse(path, "has only an identifier that the vocabulary's fhir_order_id does not choose, so its order can't be found")
 	}
-	return orderID(id)
+	return id
 }
 
 // notify answers a Patient or an Encounter with an OperationOutcome, since neither is kept.
@@ -185,7 +232,11 @@ func (d *door) notify(kind string, may func(grant once.Grant, hospital string) e
 		if err != nil {
 			return err
 		}
-		notices, err := d.readNotices(hospital, kind, r.PathValue("id"), resource)
+		keys, err := d.keysOf(hospital)
+		if err != nil {
+			return err
+		}
+		notices, err := d.readNotices(keys, kind, r.PathValue("id"), resource)
 		status, said := http.StatusOK, "it changes nothing here"
 		for i := 0; i < len(notices) && err == nil; i++ {
 			var noticed pharmacy.Noticed
@@ -194,6 +245,8 @@ func (d *door) notify(kind string, may func(grant once.Grant, hospital string) e
 				return d.answerRemoval(w, r, noticed.Movement)
 			case noticed.Unsettled, status == http.StatusAccepted:
 				status, said = http.StatusAccepted, "it is stored, but the cabinet may be releasing a dose; send it again to find out"
+			case noticed.Unlinked && notices[i].Link.AsOf == pharmacy.Undated:
+				err = unprocessable(r4.IssueTypeConflict, kind+".meta.lastUpdated", "is required, since a pharmacist has unlinked those patients at some time")
 			case noticed.Unlinked:
 				said = "a pharmacist has unlinked those patients since, and they stay so"
 			case i == 0:

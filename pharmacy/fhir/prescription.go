@@ -148,7 +148,7 @@ func (d *door) showPrescription(p *pharmacy.Prescription) (any, error) {
 	request := r4.OtherMedicationRequest{
 		Id: new(resourceID(p.ID)), Meta: &r4.Meta{LastUpdated: new(later(p.AsOf, p.StatusAsOf))}, Identifier: []r4.Identifier{keys.present.identifierFor(p.ID)},
 		Status: statusOfPrescription(p), Intent: "order",
-		MedicationCodeableConcept: drug(record, d.tables.FHIR), Subject: patient(record, d.vocabularies.Of(p.Hospital)),
+		MedicationCodeableConcept: drug(record, d.tables.FHIR), Subject: patient(record, d.vocabularies.Of(p.Hospital)), Encounter: encounterFor(p.Visit),
 		DispenseRequest: &r4.MedicationRequestDispenseRequest{Quantity: quantity(record), ValidityPeriod: &r4.Period{Start: &p.Start, End: &p.End}},
 	}
 	if p.Status != pharmacy.Active {

@@ -39,7 +39,7 @@ func (d *door) preview(into *pharmacy.Preview, body []byte) error {
 	}
 	keys, resource := keys{hospital: into.Hospital, present: present}, cut(string(body))
 	if kind, _ := kindOf(resource); noticeKinds[kind].read != nil && d.vocabularies.Of(keys.hospital).HasProfile() {
-		notices, err := d.readNotices(keys.hospital, kind, "", resource)
+		notices, err := d.readNotices(keys, kind, "", resource)
 		if err == nil {
 			into.Notices = append([]pharmacy.Notice{}, notices...)
 		}

@@ -68,6 +68,7 @@ type Door struct {
 	ownKeys string
 	ownMark uint32
 	keyings atomic.Pointer[[]*keying]
+	clock   func() time.Time
 }
 
 // New returns a door that reads messages as the configuration's sites and vocabularies say.
@@ -77,7 +78,7 @@ func New(service Service, tables *settings.Tables) (*Door, error) {
 		return nil, err
 	}
 	keys := tables.Namings()
-	d := &Door{service: service, tables: tables, sites: sites, ownKeys: keys, ownMark: once.MarkOf(keys)}
+	d := &Door{service: service, tables: tables, sites: sites, ownKeys: keys, ownMark: once.MarkOf(keys), clock: time.Now}
 	d.keyings.Store(new([]*keying))
 	return d, nil
 }

@@ -65,8 +65,10 @@ type order struct {
 	// notice, unless nil, is all that it says: it is no order. inRepeatedHour says that its time is the later of two.
 	notice         *pharmacy.Notice
 	inRepeatedHour bool
+	// formerly has a movement as each key that its site has had reads it, if that gives it another id.
+	formerly []formerMovement
 	// dated is how exactly its as_of is known.
-	dated roughDate
+	dated pharmacy.RoughTime
 	// remark is what an AA should add, such as that it has cancelled an id which has no order.
 	remark string
 	// problems has all that a thorough reading has found.

@@ -56,20 +56,26 @@ func (r *reading) readPatient() {
 	if f.where == "" {
 		return // A cancellation's is read by possiblePatients.
 	}
-	if !f.isList() {
-		if f.repeated {
-			r.Malformed(f.where, "must not be repeated")
+	if f.isList() {
+		for _, id := range f.segment.Values(f.number) {
+			r.checkParts(field{Value: id, where: f.where}, patientID) // The site may have put the list in a field with no rule.
 		}
-		if f.path.Component == 1 && f.path.Subcomponent == 1 {
-			r.CheckAuthority(f.where, r.order.Hospital, identifierOf(f.Value))
-		}
-		r.order.Patient = r.text(ownPatient)
-		return
 	}
-	for _, id := range f.segment.Values(f.number) {
-		r.checkParts(field{Value: id, where: f.where}, patientID) // The site may have put the list in a field with no rule.
+	r.order.Patient = r.numberIn(f, "")
+}
+
+// numberIn returns the hospital's own number for a patient. It passes over a former one, unless that is empty or the only one.
+func (r *reading) numberIn(f field, former string) string {
+	if f.isList() {
+		return r.PatientBesides(former, f.where, r.order.Hospital, f.identifiers()...)
 	}
-	r.order.Patient = r.Patient(f.where, r.order.Hospital, f.identifiers()...)
+	if f.repeated {
+		r.Malformed(f.where, "must not be repeated")
+	}
+	if f.path.Component == 1 && f.path.Subcomponent == 1 {
+		r.CheckAuthority(f.where, r.order.Hospital, identifierOf(f.Value))
+	}
+	return f.text()
 }
 
 // isList reports whether the site's path is to the whole field, and not to one value in it.

@@ -8,6 +8,7 @@ import (
 
 // A frame's content is as much of its message as could be made out.
 type content struct {
+	frame   []byte
 	message er7.Message
 	// header is as it was sent, for the ACK to repeat.
 	header er7.Segment
@@ -28,6 +29,6 @@ func parse(frame []byte, tooLong bool) (p content) {
 		p.damage = final(segmentError, "malformed", err.Error())
 		p.hidesOrders = bytes.Count(bytes.ToUpper(frame), []byte("ORC"+message.Header().Separator())) > len(message.All("ORC"))
 	}
-	p.header, p.message = message.Header(), message.InUTF8()
+	p.frame, p.header, p.message = frame, message.Header(), message.InUTF8()
 	return p
 }

@@ -44,6 +44,7 @@ func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
 	}
 	s := *named.(*site)
 	s.mark, s.unapplied = cmp.Or(agreed.Mark, d.ownMark), s.hospitalIn(header) != file.hospitalIn(header)
+	s.now = d.clock()
 	return &s, nil
 }
 
@@ -103,7 +104,7 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	}
 	if notices, isNotice := current.readNotices(ctx, p); isNotice {
 		x.orders = notices
-		return nil
+		return d.readAsFormerly(ctx, terms.Former, p, notices[0])
 	}
 	x.orders, x.refusal = current.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) })
 	for _, agreed := range terms.Former {
@@ -176,7 +177,5 @@ func (x *exchange) heedFormerKeys(ctx context.Context) error {
 }
 
 func withFormerID(p *problem) *problem {
-	warned := *p
-	warned.text += "; and " + resend.ErrKeyChanged.Error()
-	return &warned
+	return p.despite("and " + resend.ErrKeyChanged.Error())
 }

@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -10,16 +11,20 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
-	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // At a hospital that has a profile, an ADT tells of a patient, and an OMS^O05 of a movement. Both say what has
 // happened, so only the fields that say what that was are read, and no other can get them refused.
+//
+// Each takes the same path, whatever its event and even if that changes nothing. It gets AA only if all that it could
+// have meant was done. If any of it is refused, only its discharges are still made, and the answer says so.
 
 var (
-	errMerges     = final(segmentError, "malformed", "an A40 must have 1 to 64 PID segments, each followed by one MRG")
 	errUnnoticed  = &problem{condition: otherError, reason: "pending", again: true, admitted: true, text: "it is stored, but the cabinet may be releasing a dose; send the message again to find out"}
 	errRepeatHour = passing("too_new", "its time has no offset, and is in the hour that the clocks repeat, so it is taken for the later one; send the message again then")
+	errRoughLink  = final(otherError, "conflict", "nothing was linked, since a pharmacist unlinked those ids at a time that may be before or after this message's: date it to the second, with an offset, and later than that")
+	errJoined     = final(segmentError, "malformed", "a frame must hold one message, and this one has the segments of another")
+	errFragment   = final(segmentError, "malformed", "ADD, DSC or MSH-14 "+partOfAMessage)
 )
 
 // readNotices reports false for a message that is none.
@@ -30,87 +35,152 @@ func (s *site) readNotices(ctx context.Context, p content) (notices []*order, is
 		return nil, false
 	}
 	named, _ := s.sources[ownHospital].find(p.message) // One that is ambiguous has no profile.
-	hospital := cmp.Or(s.hospital, named.text())
-	if !s.vocabularies.Of(hospital).HasProfile() {
+	n := noticeReader{s, cmp.Or(s.hospital, named.text())}
+	if s.unapplied { // Its hospital is not yet the one whose profile counts.
+		return []*order{n.refused(errUnapplied)}, true
+	}
+	if !s.vocabularies.Of(n.hospital).HasProfile() {
 		return nil, false
 	}
-	if kind == "ADT" && event == "" { // Version 2.3 may have it only here.
-		evn, _ := p.message.Find("EVN")
-		event = valueOf(evn, 1).String()
-	}
-	read, scopes := map[string]func(*reading){"A03": (*reading).readDischarge, "A40": (*reading).readLink, "O05": (*reading).readMovement}[event], []er7.Message{p.message}
-	if read == nil {
-		return []*order{{Order: pharmacy.Order{Hospital: hospital}, notice: &pharmacy.Notice{}}}, true
-	}
-	refusal := cmp.Or(p.damage, s.checkProcessingID(header), s.explainField(once.CheckName("hospital", hospital)))
+	refusal := cmp.Or(s.checkProcessingID(header), s.explainField(once.CheckName("hospital", n.hospital)))
 	if err := once.Prepay(ctx, extraWork(p.message, nil), keptBytes(p.message, nil)); err != nil {
 		refusal = explainError(err)
 	}
-	if event == "A40" {
-		scopes = mergesIn(p.message)
+	if refusal != nil {
+		return []*order{n.refused(refusal)}, true
 	}
-	switch {
-	case refusal != nil:
-	case s.unapplied:
-		refusal = errUnapplied
-	case len(scopes) == 0:
-		refusal = errMerges
+	if kind == "ADT" {
+		notices, refusal = n.readADT(p.message), s.damageTo(p, adtSegments, requestSegments)
+	} else {
+		notices, refusal = n.read(p.message, (*reading).readMovement), s.damageTo(p, movementSegments, []string{"MRG", "RXE", "RXO"})
 	}
 	if refusal != nil {
-		return []*order{{Order: pharmacy.Order{Hospital: hospital}, notice: &pharmacy.Notice{}, problem: refusal}}, true
+		notices = slices.Insert(notices, 0, n.refused(refusal))
 	}
-	for _, scope := range scopes {
-		notices = append(notices, s.readNotice(hospital, scope, read))
-	}
-	return notices, true
+	return onlyStopsIfRefused(notices), true
 }
 
-// mergesIn returns a scope for each PID and its MRG, or none if they are not in pairs.
-func mergesIn(message er7.Message) (scopes []er7.Message) {
-	pairs := slices.DeleteFunc(slices.Clone(message), func(s er7.Segment) bool { return s.Name() != "PID" && s.Name() != "MRG" })
-	evn, _ := message.Find("EVN")
-	for pair := range slices.Chunk(pairs, 2) {
-		if len(pair) < 2 || pair[0].Name() != "PID" || pair[1].Name() != "MRG" || len(scopes) == maxOrders {
-			return nil
-		}
-		scopes = append(scopes, er7.Message{message.Header(), evn, pair[0], pair[1]})
+// These are read in each kind of notice, beside those that the site's fields are in.
+var (
+	adtSegments      = []string{"MSH", "EVN", "PID", "PV1", "MRG"}
+	movementSegments = []string{"MSH", "PID", "PV1", "ORC", "RQD", "ZPM"}
+	// requestSegments ask for a dose, stop one or tell of one.
+	requestSegments = []string{"ORC", "RXE", "RXO", "ZPM"}
+)
+
+// damageTo returns nil if the frame can have lost nothing that a notice reads, and holds nothing foreign to it.
+// So a line break in a note does no harm.
+func (s *site) damageTo(p content, read, foreign []string) *problem {
+	header := p.message.Header()
+	timesIn := func(text string) int { return bytes.Count(bytes.ToUpper(p.frame), []byte(text)) }
+	mayLack := func(name string) bool {
+		all := p.message.All(name)
+		isBroken := slices.ContainsFunc(all, func(segment er7.Segment) bool { return segment.IsBroken(maxMessageBytes) })
+		return isBroken || p.damage != nil && timesIn(name+header.Separator()) > len(all)
 	}
-	return scopes
+	has := func(name string) bool { return len(p.message.All(name)) > 0 }
+	switch {
+	case p.damage == errTooLong:
+		return errTooLong
+	case p.damage != nil && timesIn("BHS"+header.Separator())+timesIn("FHS"+header.Separator()) > 0:
+		return p.damage
+	case slices.ContainsFunc(slices.Concat(read, foreign, s.readsHarmless), mayLack):
+		return cmp.Or(p.damage, errFragment)
+	case has("DSC"), !valueOf(header, 14).Empty():
+		return errFragment
+	case slices.ContainsFunc(foreign, has), timesIn(header.Without()[:len(`MSH|^~\&`)]) > 1:
+		return errJoined
+	}
+	return nil
 }
 
-func (s *site) readNotice(hospital string, scope er7.Message, read func(*reading)) *order {
-	o := &order{Order: pharmacy.Order{Hospital: hospital}, notice: &pharmacy.Notice{}}
-	vocabulary := s.vocabularies.Of(hospital)
-	r := &reading{Draft: vocabulary.NewDraft(), site: s, scope: scope, order: o, zone: cmp.Or(s.zone, vocabulary.Zone())}
+// onlyStopsIfRefused leaves a message's refusals and its discharges, if it has any refusal.
+func onlyStopsIfRefused(notices []*order) []*order {
+	first := slices.IndexFunc(notices, func(o *order) bool { return o.problem != nil })
+	if first < 0 {
+		return notices
+	}
+	isStop := func(o *order) bool { return o.problem == nil && o.notice.Discharge != nil }
+	if refused := notices[first]; slices.ContainsFunc(notices, isStop) {
+		refused.problem = refused.problem.despite("the discharge is made all the same")
+	}
+	return slices.DeleteFunc(notices, func(o *order) bool { return o.problem == nil && !isStop(o) })
+}
+
+// A noticeReader reads those of one hospital.
+type noticeReader struct {
+	*site
+	hospital string
+}
+
+func (n noticeReader) orderFor(notice pharmacy.Notice) *order {
+	return &order{Order: pharmacy.Order{Hospital: n.hospital}, notice: &notice}
+}
+
+func (n noticeReader) refused(p *problem) *order {
+	o := n.orderFor(pharmacy.Notice{})
+	o.problem = p
+	return o
+}
+
+// read returns an order for each notice that the function finds in the scope, or one that has its problems.
+func (n noticeReader) read(scope er7.Message, find func(*reading) []pharmacy.Notice) (notices []*order) {
+	o, vocabulary := n.orderFor(pharmacy.Notice{}), n.vocabularies.Of(n.hospital)
+	r := &reading{Draft: vocabulary.NewDraft(), site: n.site, scope: scope, order: o, zone: cmp.Or(n.zone, vocabulary.Zone())}
 	if o.problem = r.findFields(ownPatient, ownPatient); o.problem != nil {
-		return o
+		return []*order{o}
 	}
 	r.readSent()
-	read(r)
+	r.refuseBroken(r.found[ownPatient])
+	found := find(r)
 	for _, p := range r.Problems {
 		o.problems = append(o.problems, explainProblem(p))
 	}
-	if err := o.notice.Check(); len(o.problems) == 0 && err != nil {
-		o.problems = append(o.problems, explainError(err))
+	for _, notice := range found {
+		if err := notice.Check(); len(o.problems) == 0 && err != nil {
+			o.problems = append(o.problems, explainError(err))
+		}
 	}
-	if o.problem = cmp.Or(o.problems...); o.problem == nil {
-		o.subject = o.Patient
+	if o.problem = cmp.Or(o.problems...); o.problem != nil {
+		return []*order{o}
 	}
-	return o
+	for _, notice := range found {
+		each := *o
+		each.notice, each.subject, each.refusal = &notice, o.Patient, nil
+		notices = append(notices, &each)
+	}
+	if o.refusal != nil {
+		notices = append(notices, n.refused(o.refusal))
+	}
+	return notices
 }
 
 // first returns the first of those places that has a value, or the zero field.
 func (r *reading) first(places ...string) field {
 	for _, place := range places {
 		path, _ := er7.ParsePath(place) // They are our own.
-		f, p := (&source{paths: []er7.Path{path}}).find(r.scope)
-		if p != nil || f.repeated {
-			r.Malformed(place, "must be given only once")
-		} else if f.where != "" {
+		if f := r.at(&source{paths: []er7.Path{path}, name: place}); f.where != "" {
 			return f
 		}
 	}
 	return field{}
+}
+
+// at returns the zero field if a source has no value, or more than one.
+func (r *reading) at(from *source) field {
+	f, p := from.find(r.scope)
+	if p != nil || f.repeated {
+		r.Malformed(from.name, "must be given only once")
+		return field{}
+	}
+	r.refuseBroken(f)
+	return f
+}
+
+func (r *reading) refuseBroken(f field) {
+	if f.where != "" && f.isBroken() {
+		r.Malformed(f.where, "is broken off")
+	}
 }
 
 // required is first for a value without which the message says nothing.
@@ -121,54 +191,17 @@ func (r *reading) required(places ...string) (f field, found bool) {
 	return f, f.where != ""
 }
 
-// priorFields has the field of MRG that holds the former value of each of PID's.
-var priorFields = map[string]int{"PID-3": 1, "PID-4": 2, "PID-18": 3, "PID-2": 4}
-
-// readLink lets PID-3 list the former number too, as many senders do.
-func (r *reading) readLink() {
-	own := r.found[ownPatient]
-	if priorFields[own.where] == 0 {
-		r.Refuse(r.site.sources[ownPatient].name, "has no counterpart in MRG")
-		return
-	}
-	mrg, _ := r.scope.Find("MRG")
-	prior := fieldOf(mrg, priorFields[own.where])
-	prior.path = own.path
-	link := &pharmacy.Link{Hospital: r.order.Hospital, AsOf: pharmacy.Undated, Why: "ADT A40"}
-	link.SameAs = r.Patient(prior.where, link.Hospital, prior.identifiers()...)
-	others := slices.DeleteFunc(own.identifiers(), func(id intake.Identifier) bool { return id.Value == link.SameAs })
-	if own, _ := r.PossiblePatients(others...); len(own) == 0 { // It is merged with itself.
-		others = r.found[ownPatient].identifiers()
-	}
-	link.Patient = r.Patient(own.where, link.Hospital, others...)
-	if f := r.first("EVN-6", "EVN-2"); f.where != "" {
-		link.AsOf = r.moment(f.where, f.text())
-	}
-	r.order.Patient, r.order.notice.Link = link.Patient, link
-}
-
-// readDischarge reads its time as an order's date is read, since the two are compared.
-func (r *reading) readDischarge() {
-	r.readPatient()
-	discharge := &pharmacy.Discharge{Hospital: r.order.Hospital, Patient: r.order.Patient, Visit: r.first("PV1-19", "PID-18").text()}
-	if f, found := r.required("PV1-45", "EVN-6", "EVN-2"); found {
-		discharge.At = r.moment(f.where, f.text())
-	}
-	if once.CheckName("", discharge.Visit) != nil {
-		discharge.Visit = intake.NameFor(cmp.Or(discharge.Visit, discharge.At))
-	}
-	r.order.notice.Discharge = discharge
-}
-
 // notify sets the notice's problem, unless it returns an error. A movement that is stored can't fail, so it gets AA before its calls are answered.
 func (x *exchange) notify(ctx context.Context, o *order, wait time.Duration) error {
-	noticed, err := x.service.Notify(ctx, x.grant, o.Hospital, *o.notice, wait)
+	noticed, err := x.notifyOnce(ctx, o, wait)
 	switch o.problem = nil; {
 	case o.inRepeatedHour && pharmacy.IsTooNew(err):
 		o.problem = errRepeatHour
 		return nil
 	case noticed.Unsettled:
 		o.problem = errUnnoticed
+	case noticed.Unlinked && (o.notice.Link.AsOf == pharmacy.Undated || o.dated.MayFollow(noticed.UnlinkedAsOf, false)):
+		o.problem = errRoughLink
 	case noticed.Unlinked:
 		o.remark = "unlinked"
 	case noticed.Movement != nil && len(noticed.Movement.Raised) > 0:

@@ -182,9 +182,13 @@ func (s *site) checkProcessingID(header er7.Segment) *problem {
 
 // split returns the segments that all the orders share, and each ORC with those after it.
 func split(message er7.Message) (head er7.Message, groups []er7.Message) {
+	return splitAt("ORC", message)
+}
+
+func splitAt(name string, message er7.Message) (head er7.Message, groups []er7.Message) {
 	end := len(message)
 	for i, segment := range slices.Backward(message) {
-		if segment.Name() == "ORC" {
+		if segment.Name() == name {
 			groups, end = append(groups, message[i:end:end]), i
 		}
 	}

@@ -24,7 +24,6 @@ var (
 	amendingControls, resumingControls = []string{"XO", "XX"}, []string{"RL", "OE", "OR"}
 
 	errUndatedHold = final(missingField, "malformed", "a hold must have a time in as_of (ORC-9, unless the site gives another field), or no resumption could be put after it; nothing was held")
-	errRoughHold   = final(otherError, "conflict", "nothing was held, since the prescription was made active at a time that may be before or after this message's: date the hold to the second, with an offset, and later than that")
 	errIsAnOrder   = final(duplicateKey, "taken", resend.ErrIsAnOrder.Error())
 )
 
@@ -98,33 +97,11 @@ func (r *reading) readAsOf() string {
 	}
 	before := len(r.Problems)
 	if asOf := r.moment(from.name, f.text()); len(r.Problems) == before {
-		_, last, _ := er7.ParseSpan(f.text(), r.zoneOf(from.name, f.text())) // It has just been read.
-		r.order.dated = roughDate{last, r.lacksZone(f.text())}
+		_, last := r.meaningsOf(from.name, f.text())
+		r.order.dated = pharmacy.RoughTime{Last: last, HasNoZone: r.lacksZone(f.text())}
 		return asOf
 	}
 	return ""
-}
-
-// A roughDate is the last moment that an as_of stands for. One that has no zone was read as UTC.
-type roughDate struct {
-	last      time.Time
-	hasNoZone bool
-}
-
-const (
-	// unknownOffset is how RFC 3339 says so. It ends the as_of of a resumption that had no zone.
-	unknownOffset = "-00:00"
-	// farthestWest is how far a zone can be behind UTC.
-	farthestWest = 12 * time.Hour
-)
-
-// mayFollow takes two times that have no zone to be of the same one.
-func (d roughDate) mayFollow(asOf string) bool {
-	other, _ := pharmacy.ParseDate(asOf)
-	if d.hasNoZone && !strings.HasSuffix(asOf, unknownOffset) {
-		other = other.Add(-farthestWest)
-	}
-	return !d.last.Before(other)
 }
 
 // readTerms is for a prescription whose segments have been checked.
@@ -158,9 +135,7 @@ func (r *reading) readResumption() {
 	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
 	named.Patients, named.PatientAliases = r.possiblePatients()
 	o.change = resend.StatusOf(named, o.OrderedAt)
-	if o.change.Status.Status = pharmacy.Active; o.dated.hasNoZone {
-		o.change.Status.AsOf = strings.TrimSuffix(o.OrderedAt, "Z") + unknownOffset
-	}
+	o.change.Status.Status = pharmacy.Active
 	r.refuseLaterResumption(fieldOf(orc, 15))
 }
 
@@ -172,7 +147,7 @@ func (r *reading) refuseLaterResumption(f field) {
 	effective, _, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
 	if err != nil {
 		r.Malformed(f.where, err.Error())
-	} else if min(effective.Sub(r.order.dated.last), effective.Sub(time.Unix(0, r.sendersClockNS()))) > sameMoment {
+	} else if min(effective.Sub(r.order.dated.Last), effective.Sub(time.Unix(0, r.sendersClockNS()))) > sameMoment {
 		r.Refuse(f.where, "is later than the message, and a resumption takes effect at once: send it when it is due")
 	}
 }
@@ -218,8 +193,6 @@ func (o *order) hearOf(w resend.Withdrawn) {
 		o.remark = "no_order"
 	}
 	if p := w.Prescription; p != nil && p.Status != cmp.Or(o.change.Status, &pharmacy.Status{Status: pharmacy.Active}).Status {
-		if o.remark = p.Status; p.Status == pharmacy.Active && o.dated.mayFollow(p.StatusAsOf) {
-			o.problem, o.remark = errRoughHold, ""
-		}
+		o.remark = p.Status
 	}
 }

@@ -70,6 +70,13 @@ func passing(reason, text string) *problem {
 	return &problem{condition: otherError, reason: reason, text: text, again: true}
 }
 
+// despite returns the problem, with what its message has done all the same.
+func (p *problem) despite(done string) *problem {
+	longer := *p
+	longer.text += "; " + done
+	return &longer
+}
+
 var serviceProblems = map[error]problem{
 	once.ErrUnsure:          {condition: otherError, reason: "unavailable", again: true},
 	once.ErrForbidden:       {condition: otherError, reason: "forbidden"},

@@ -35,6 +35,8 @@ type site struct {
 	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
 	mark      uint32
 	unapplied bool
+	// now is when the message came. It only tells what a time in the message can't mean.
+	now time.Time
 	// thorough has a reading go on to find every problem. Only the copies that preview makes have it.
 	thorough bool
 	// inNoZone is set only in the copies that readInNoZone makes.

@@ -39,7 +39,41 @@ func (r *reading) moment(name, text string) string {
 	if err != nil {
 		r.Malformed(name, err.Error())
 	}
-	return at.UTC().Format(time.RFC3339Nano)
+	return stampOf(at)
+}
+
+func stampOf(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
+
+// meaningsOf returns the first and the last moment that the time of something past can stand for.
+func (r *reading) meaningsOf(name, text string) (first, last time.Time) {
+	first, last, err := er7.ParseSpan(text, r.zoneOf(name, text))
+	if err != nil {
+		r.Malformed(name, err.Error())
+	}
+	sent := r.site.now
+	if hasOffset(r.sent) {
+		sent = r.sentAt
+	}
+	if shift := repeatedBy(first, text); first.Add(shift).Sub(sent) <= sameMoment {
+		last = last.Add(shift)
+	}
+	return first, last
+}
+
+// repeatedBy returns how much later the clocks show a time again, or zero.
+func repeatedBy(first time.Time, text string) time.Duration {
+	_, before := first.Zone()
+	_, after := first.Add(2 * time.Hour).Zone()
+	shift := time.Duration(before-after) * time.Second
+	if hasOffset(text) || shift <= 0 || first.Add(shift).Format(time.DateTime) != first.Format(time.DateTime) {
+		return 0
+	}
+	return shift
+}
+
+func isToTheMinute(text string) bool {
+	_, err := er7.ParseTime(text, time.UTC)
+	return err == nil
 }
 
 // sendersClockNS returns MSH-7, or zero if the message has none.

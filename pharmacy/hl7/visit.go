@@ -1,11 +1,30 @@
 package hl7
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/once/er7"
+)
 
 const hasLeft = "says that the patient has died or left"
 
-// staying has the codes of HL7's table 0112 for a patient who is still one, or is admitted to this hospital.
-var staying = []string{"30", "09", "9"}
+// These have the codes of HL7's table 0112 for a patient who is admitted to this hospital, and for one who is still a patient too.
+var (
+	admittedHere = []string{"09", "9"}
+	staying      = append([]string{"30"}, admittedHere...)
+)
+
+// visitsIn returns the fields that give a visit's number, and its account's if that is another.
+func visitsIn(scope er7.Message) (found []field) {
+	pv1, _ := scope.Find("PV1")
+	pid, _ := scope.Find("PID")
+	for _, f := range []field{fieldOf(pv1, 19), fieldOf(pid, 18)} {
+		if f.String() != "" && (found == nil || f.String() != found[0].String()) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
 
 func (r *reading) disposition(f field) {
 	if !slices.Contains(staying, f.Part(1).String()) {

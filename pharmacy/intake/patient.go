@@ -83,6 +83,18 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 	return ""
 }
 
+// PatientBesides is Patient for a list that may still have the number with which its patient is being linked.
+func (d *Draft) PatientBesides(former, where, hospital string, identifiers ...Identifier) string {
+	isOther := func(id Identifier) bool { return id.Value != former && d.IsOwn(id) }
+	if former != "" && slices.ContainsFunc(identifiers, isOther) {
+		identifiers = slices.DeleteFunc(slices.Clone(identifiers), func(id Identifier) bool { return id.Value == former })
+	}
+	return d.Patient(where, hospital, identifiers...)
+}
+
+// IsOwn reports whether a number is of the kind by which the hospital knows a patient.
+func (d *Draft) IsOwn(id Identifier) bool { return id.Value != "" && d.vocabulary.isOwn(id) }
+
 // PossiblePatients returns the numbers to which a cancellation's order is held. Those are the hospital's own. For want
 // of any, they are all whose type could be, whoever assigned them. It is then enough that the order has one of the aliases.
 func (d *Draft) PossiblePatients(identifiers ...Identifier) (numbers, aliases []string) {

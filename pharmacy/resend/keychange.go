@@ -63,7 +63,7 @@ func HeedFormerKeys(ctx context.Context, desk Desk, grant once.Grant, w *pharmac
 		if former.ID == id || former.ID.OrderID == "" {
 			continue
 		}
-		switch isAnothers, err := former.named(ctx, desk, grant, id); {
+		switch isAnothers, err := former.Named(ctx, desk, grant, id); {
 		case err != nil:
 			return err
 		case isAnothers:
@@ -76,7 +76,7 @@ func HeedFormerKeys(ctx context.Context, desk Desk, grant once.Grant, w *pharmac
 // findsAnother reports whether the former key could have found an order by the message, other than the one with that id.
 func (f Former) findsAnother(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
 	for _, other := range f.besides(id) {
-		if found, err := f.named(ctx, desk, grant, other); found || err != nil {
+		if found, err := f.Named(ctx, desk, grant, other); found || err != nil {
 			return found, err
 		}
 	}
@@ -93,9 +93,9 @@ func (f Former) besides(id ID) (others []ID) {
 	return others
 }
 
-// namedOrCancelled is named, but also counts a cancellation from before the change that waits for its order.
+// namedOrCancelled is Named, but also counts a cancellation from before the change that waits for its order.
 func (f Former) namedOrCancelled(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
-	if found, err := f.named(ctx, desk, grant, id); found || err != nil {
+	if found, err := f.Named(ctx, desk, grant, id); found || err != nil {
 		return found, err
 	}
 	overtaken, err := desk.IsOvertaken(ctx, grant, id.Hospital, id.OrderID, f.Until)
@@ -105,8 +105,8 @@ func (f Former) namedOrCancelled(ctx context.Context, desk Desk, grant once.Gran
 	return overtaken, err
 }
 
-// named reports whether this cell has an order with the id from before the change, which the sender could have placed.
-func (f Former) named(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
+// Named reports whether this cell has an order with the id from before the change, which the sender could have placed.
+func (f Former) Named(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
 	record, err := desk.Holder(ctx, grant, id.Hospital, id.OrderID)
 	switch {
 	case isNotHere(err):
