@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 )
 
@@ -23,10 +24,14 @@ func IsFact(id string) bool { return callid.IsFact(id) }
 // Fact says that the request tells of something that has happened, and so comes by [Server.Report]. Its task has its
 // position from its admission on, never fails, and can't be cancelled. No date is too old for it. See [App.Receive].
 //
+// Its calls are in no order, even under total ordering, and can be deferred whatever their system. So it holds up nobody once it
+// has committed. A call that is put [Call.InOrder] gives that up, and holds its lane for as long as the fact waits.
+//
 // A call is left out if its system's mapping would not send the field that is tagged once:"fact". That raises
 // the incident CALL_not_told. So the rules must Start such a call, and not wait for its reply.
 //
-// It may name another task, for App.Receive. If it supersedes that, its admission cancels it as [Server.Cancel] would.
+// It may name another task, for App.Receive. If it still supersedes that after App.Receive, its admission cancels it. If the id has
+// no task yet, it cancels only one that fits the fact's [App.Particulars]. It never cancels the children of that id.
 func (p *Plan) Fact(names string, supersedes bool) {
 	p.plan.Fact, p.plan.Names, p.plan.Supersedes = true, names, supersedes
 }
@@ -38,6 +43,9 @@ type Arrival[R any] struct {
 	// MayRepeat says that the fact is dated before a restore, or past the retention. It may then have been
 	// recorded and forgotten, so the rules must make no call that they may have made already.
 	MayRepeat bool
+	// Subject is the fact's own, and Ahead how far a sender's clock may be from the cell's.
+	Subject Subject
+	Ahead   time.Duration
 }
 
 // Report is [Server.Submit] for a fact. The record has the id that [FactID] gives. [Server.List] leaves facts out.
@@ -53,14 +61,14 @@ func (s *Server[R]) Report(ctx context.Context, grant Grant, tenant, id string, 
 }
 
 // Receive returns what Start will refuse if the request can't be completed.
-func (p *program[R]) Receive(named []byte, mayRepeat bool) (request []byte) {
+func (p *program[R]) Receive(known identity.Arrival) (request []byte) {
 	if p.rules.App.Receive == nil {
 		return nil
 	}
 	request = []byte{}
 	defer contain("Receive", nil)
-	arrival := Arrival[R]{MayRepeat: mayRepeat}
-	if other := new(R); len(named) > 0 && decodeWhole(p.task.copies.bytes(named), other) == nil {
+	arrival := Arrival[R]{MayRepeat: known.MayRepeat, Subject: subjectOf(known.Subject), Ahead: time.Duration(known.AheadMS) * time.Millisecond}
+	if other := new(R); len(known.Named) > 0 && decodeWhole(p.task.copies.bytes(known.Named), other) == nil {
 		arrival.Named = other
 	}
 	received := p.lend()
@@ -89,10 +97,17 @@ func (p *Past[R]) Reply(call AnyCall) json.RawMessage { return p.replies[call.Na
 func (p *Past[R]) Note(name string) json.RawMessage { return noteIn(p.notes, name) }
 
 // Earlier returns the tenant's task with that id, or its last override, if that comes before this one and is within
-// the retention. Otherwise it returns nil. It returns [ErrNotYet] while that task may still change its state.
-func Earlier[R any](t *Task, id string) (*Past[R], error) {
+// the retention. Otherwise it returns nil. It returns [ErrNotYet] while that task may still change its state,
+// or lacks the reply to a [ReadOnly] call. It may follow [Task.Commit], and then holds nobody up.
+func Earlier[R any](t *Task, id string) (*Past[R], error) { return earlier[R](t, id, true) }
+
+// EarlierSoFar is [Earlier], but does not wait for the replies to ReadOnly calls which that task makes after it has committed.
+// Rules that find one missing, and need it, must ask Earlier.
+func EarlierSoFar[R any](t *Task, id string) (*Past[R], error) { return earlier[R](t, id, false) }
+
+func earlier[R any](t *Task, id string, withReplies bool) (*Past[R], error) {
 	t.countStep()
-	encoded, ready := t.task.Earlier(id)
+	encoded, ready := t.task.Earlier(id, withReplies)
 	if !ready {
 		return nil, ErrNotYet
 	}
