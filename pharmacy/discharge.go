@@ -48,9 +48,11 @@ func takeTerms(p *stored.Prescription, terms *stored.Terms) error {
 	default:
 		all = slices.Insert(all, i, &stored.Written{Visit: terms.Visit, StartNs: terms.Start.Ns, AsOfNs: terms.AsOf.Ns})
 	}
-	if p.Terms == nil || terms.AsOf.Ns > p.Terms.AsOf.Ns {
-		p.Terms, p.FirstStartNs = terms, 0
+	latest := asSent(p)
+	if latest == nil || terms.AsOf.Ns > latest.AsOf.Ns {
+		latest, p.FirstStartNs = terms, 0
 	}
+	settle(p, latest, betterBasis(basisOf(p), terms))
 	p.Written, p.LastEndNs = all, max(p.LastEndNs, terms.End.Ns)
 	return nil
 }

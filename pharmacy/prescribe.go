@@ -96,6 +96,7 @@ type Change struct {
 	Hospital, ID string
 	Terms        *Terms
 	Status       *Status
+	Wording      Wording
 	// These say whose prescription it means, as in a Withdrawal. The JSON door leaves them empty.
 	Patients, Drugs []string
 	Origin          Origin
@@ -187,6 +188,9 @@ func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 	if err == nil && c.Status != nil {
 		r.What, r.Why = "prescription "+c.Status.Status, c.Status.Why
 		r.Change.Status, err = c.Status.stored()
+	}
+	if err == nil {
+		c.Wording.addTo(r.Change)
 	}
 	r.Dated = time.Unix(0, max(r.Change.Terms.GetAsOf().GetNs(), r.Change.Status.GetAsOf().GetNs()))
 	return r, err

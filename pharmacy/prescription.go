@@ -45,6 +45,9 @@ func merge(filed filed, change *stored.Prescription) error {
 	case p.Terms == nil && change.Terms == nil && len(change.Particulars) > 0:
 		return keepEarly(p, change)
 	}
+	if err := weigh(filed, change); err != nil {
+		return err
+	}
 	p.Status = higher(p.Status, change.Status)
 	if err := mergeTerms(filed, change); err != nil {
 		return err
@@ -79,7 +82,7 @@ func mergeTerms(filed filed, change *stored.Prescription) error {
 		return errors.New("that prescription is for another patient or drug; stop it, and give the new one an id of its own")
 	case matchPrescription(filed, change) == once.NoMatch:
 		return errOtherPrescription
-	case terms.AsOf.Ns == held.AsOf.Ns && !(sameTerms(terms, held) && sameVisit(p, terms)):
+	case terms.AsOf.Ns == held.AsOf.Ns && !(isSameAsHeld(p, terms) && sameVisit(p, terms)):
 		return errors.New("that prescription has other terms at the same as_of; give a change a later one")
 	}
 	if err := takeTerms(p, terms); err != nil {

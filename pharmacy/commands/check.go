@@ -114,7 +114,10 @@ func (c checker) readFile(name string) (read [][]pharmacy.Preview, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); len(text) == 0 {
+	if len(text) > 1 && (text[0] == 0 || text[1] == 0 || text[0] >= 0xFE) {
+		return nil, fmt.Errorf("%s is encoded as UTF-16 or UTF-32, which no door takes: save it as UTF-8", name)
+	}
+	if text = bytes.TrimSpace(markAtStart.ReplaceAll(text, []byte("\n$1"))); len(text) == 0 {
 		return nil, fmt.Errorf("%s has no message", name)
 	}
 	if text[0] != '{' && text[0] != '[' {
@@ -131,6 +134,9 @@ func (c checker) readFile(name string) (read [][]pharmacy.Preview, _ error) {
 	}
 	return read, nil
 }
+
+// markAtStart matches a byte order mark before a message, as each of several files that were joined may have.
+var markAtStart = regexp.MustCompile(`\x{FEFF}(\s*(?:MSH[^\w\s]|\v|[{[]))`)
 
 // header matches where a line or a frame begins with an MSH.
 var header = regexp.MustCompile(`[\r\n\v]MSH[^\w\s]`)

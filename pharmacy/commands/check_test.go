@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -77,4 +78,21 @@ func TestCheckSaysWhatEachMessageWouldDoWithNoCell(t *testing.T) {
 	write(filepath.Join(dir, "unidose.toml"), "[[vocabulary]]\nhospitals = ['h2']\n", os.O_APPEND)
 	check(resource, "--hospital", nil)
 	check(resource, "", []string{"--hospital", "h1"}, "would prescribe")
+}
+
+func TestCheckReadsFilesThatWereJoinedAndNamesAnEncoding(t *testing.T) {
+	dir, file := t.TempDir(), filepath.Join(t.TempDir(), "feed")
+	if _, err := run("init", dir); err != nil {
+		t.Fatal(err)
+	}
+	for text, want := range map[string]string{
+		"\ufeff" + prescribed + "\ufeff" + taken: "message 2", "\ufeff" + resource + "\ufeff" + resource: "message 2", "\xff\xfeM\x00S\x00H\x00": "UTF-16", "{\x00}\x00": "UTF-16",
+	} {
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if out, err := run("check", dir, file); !strings.Contains(fmt.Sprint(out, err), want) {
+			t.Errorf("%q gave %s %v", text, out, err)
+		}
+	}
 }

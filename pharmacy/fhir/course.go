@@ -42,7 +42,7 @@ var courseElements = []element{
 	honoured(doseAndRate+".doseRange.low", "Must be no more than the quantity.").of(measured),
 	honoured(doseAndRate+".doseRange.high", "Checked against the quantity, as one dose. It is required.").of(measured),
 	honoured("dispenseRequest.dispenseInterval", "The least time between two doses.").of(measured),
-	honoured("dispenseRequest.numberOfRepeatsAllowed", "One less than `max_doses`."),
+	honoured("dispenseRequest.numberOfRepeatsAllowed", "One less than `max_doses`. Beside a frequency, 0 needs a count or an end, and then says nothing."),
 	honoured("dispenseRequest.quantity", "The most for one dose. Without it, that is as many items as the dose needs.").of(measured),
 	harmless("dispenseRequest.performer"),
 }
@@ -128,7 +128,7 @@ func asOfIn(resource node) string {
 const needsAsOf = "is required, with a time and a zone: it puts a prescription's messages in order"
 
 // readTerms is for a prescription whose elements have been read.
-func (t *translation) readTerms(order pharmacy.Order) *pharmacy.Change {
+func (t *translation) readTerms(order pharmacy.Order) (*pharmacy.Change, intake.Course) {
 	asOf := asOfIn(t.sent)
 	if asOf == "" {
 		t.Malformed(lastUpdatedPath, needsAsOf)
@@ -136,17 +136,22 @@ func (t *translation) readTerms(order pharmacy.Order) *pharmacy.Change {
 	if interval := t.DispenseRequest.DispenseInterval; interval != nil {
 		t.Interval(t.length(*interval, dispensePath+".dispenseInterval"))
 	}
-	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil {
+	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats == 0 {
+		t.NoRefills(dispensePath + ".numberOfRepeatsAllowed")
+	} else if repeats != nil {
 		t.MaxDoses(dispensePath+".numberOfRepeatsAllowed", strconv.Itoa(*repeats+1))
 	}
 	written, _ := pharmacy.ParseDate(order.OrderedAt)
-	course := t.Course(root+".dosageInstruction.timing", written)
+	changed, _ := pharmacy.ParseDate(asOf)
+	course := t.Course(root+".dosageInstruction.timing", written, changed)
 	if course.MaxDoses == 1 && len(t.prescriptionsNamed()) > 0 {
 		t.Refuse(root+".intent", "must be instance-order for a dose that is based on a prescription")
 	}
 	change := t.keys.present.prescribing(resend.ChangeOf(order, course, asOf))
 	change.Status = &pharmacy.Status{Status: pharmacy.Active, AsOf: asOf, Why: "the status is active"}
-	return change
+	change.Terms.Visit, change.Wording.KeepsVisit = t.visit(), true
+	change.Wording.KeepsStart = course.MayKeepStart && !t.sent.get("authoredOn").exists() && course.Begins.Equal(written)
+	return change, course
 }
 
 func (t *translation) length(d r4.Duration, path string) intake.Amount {

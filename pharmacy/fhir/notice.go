@@ -126,7 +126,12 @@ func (t *translation) ownNumber(former string, withID bool) string {
 			numbers = append(numbers, patientIdentifier(identifierIn(identifier)))
 		}
 	}
-	return t.PatientBesides(former, identifierPath, t.keys.hospital, numbers...)
+	before := len(t.Problems)
+	own := t.PatientBesides(former, identifierPath, t.keys.hospital, numbers...)
+	if withID && len(t.Problems) > before {
+		t.Problems[before].Why += ": the resource's id counts as one, unless patient_id_authorities leaves out " + intake.PatientIDs + ", and is the only one if it lists nothing else"
+	}
+	return own
 }
 
 // readDischarge has one for each of the visit's names, since a prescription may have given any.

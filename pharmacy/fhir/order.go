@@ -3,8 +3,10 @@ package fhir
 import (
 	"cmp"
 	"fmt"
+	"math/big"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -49,6 +51,7 @@ type translated struct {
 	endsInNoZone map[string]bool
 	// change is nil but for a prescription.
 	change   *pharmacy.Change
+	course   intake.Course
 	problems []intake.Problem
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error
@@ -79,8 +82,8 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 	t.checkElements()
 	switch t.Kind() {
 	case intake.Prescription:
-		change := t.readTerms(order)
-		return &translated{Order: order, change: change, problems: t.Problems, reading: resend.Reading{Verdict: intake.Verdict{Flawed: true, Gaps: t.Gaps}}}, t.refusal()
+		change, course := t.readTerms(order)
+		return &translated{Order: order, change: change, course: course, problems: t.Problems, reading: resend.Reading{Verdict: intake.Verdict{Flawed: true, Gaps: t.Gaps}}}, t.refusal()
 	case intake.PrescribedDose:
 		t.readTaking(&order)
 	}
@@ -288,10 +291,26 @@ func (t *translation) amount(q r4.Quantity, path string) intake.Amount {
 	}
 	amount := intake.Amount{Units: []string{text(q.Code), text(q.Unit)}, Where: path + ".value", UnitWhere: path}
 	if q.Value != nil {
-		amount.Value = q.Value.String()
+		amount.Value = withoutExponent(q.Value.String())
 	}
 	return amount
 }
+
+// withoutExponent leaves one that no amount can have, since its digits could fill the memory.
+func withoutExponent(number string) string {
+	_, exponent, has := strings.Cut(strings.ToUpper(number), "E")
+	if power, err := strconv.Atoi(exponent); !has || err != nil || power < -mostDigits || power > mostDigits || len(number) > 2*mostDigits {
+		return number
+	}
+	exact, ok := new(big.Rat).SetString(number)
+	if !ok {
+		return number
+	}
+	places, _ := exact.FloatPrec()
+	return exact.FloatString(places)
+}
+
+const mostDigits = 36
 
 func (t *translation) orderedAt() string {
 	if t.AuthoredOn == nil && t.isPrescription() {

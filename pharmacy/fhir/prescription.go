@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -89,31 +90,59 @@ func (d *door) readStop(w *withdrawal, resource node, keys keys) error {
 	if !w.Holds || w.OnlyIfKnown {
 		return nil
 	}
-	// The terms may have changed during the hold, and another door may resume it.
-	if request, err := decode(resource); err == nil {
-		request.Status = "active"
-		if read, err := translate(keys, request, d.tables.FHIR, d.vocabularies.Of(keys.hospital)); err == nil {
-			w.terms = read.change.Terms
-		}
+	if !resource.get("dosageInstruction").exists() && !resource.get("dispenseRequest").exists() {
+		return nil
+	}
+	// The terms may have changed with the hold, and another door may resume it.
+	request, err := decode(resource)
+	if w.unclear = err; err != nil {
+		return nil
+	}
+	request.Status = "active"
+	read, err := translate(keys, request, d.tables.FHIR, d.vocabularies.Of(keys.hospital))
+	both := *w.status
+	both.Terms, both.Wording = read.change.Terms, read.change.Wording
+	if err != nil {
+		both = both.OnlyRestating()
+	}
+	if w.withTerms = &both; givesDose(resource) && read.Quantity == 0 || read.course.IsUnclear() {
+		w.withTerms, w.unclear = nil, err
 	}
 	return nil
 }
 
-// withdraw makes a hold whatever is wrong with the terms beside it. Its answer shows those that hold.
+func givesDose(resource node) bool {
+	hasOne := func(dosage node) bool { return dosage.get("doseAndRate").exists() }
+	return resource.get("dispenseRequest").get("quantity").exists() || slices.ContainsFunc(resource.get("dosageInstruction").items(), hasOne)
+}
+
+// withdraw makes a hold whatever is wrong with the terms beside it. If those may be new and could not be set, it then refuses them.
 func (d *door) withdraw(r *http.Request, grant once.Grant, w withdrawal) (resend.Withdrawn, error) {
 	wait := once.PreferredWait(r)
-	if w.terms != nil && d.service.MaySubmit(grant, w.Hospital) == nil {
-		both := *w.status
-		both.Terms = w.terms
-		p, err := resend.Prescribe(r.Context(), d.service, grant, both, wait)
-		if err == nil {
+	withdrawn, err := resend.Withdraw(r.Context(), d.service, grant, w.Withdrawal, w.status, wait)
+	isOfOrder := withdrawn.Prescription == nil && !withdrawn.Unknown
+	if err != nil || isOfOrder {
+		return withdrawn, err
+	}
+	if err = w.unclear; w.withTerms != nil {
+		both := *w.withTerms
+		if both.Terms != nil && d.service.MaySubmit(grant, w.Hospital) != nil {
+			both = both.OnlyRestating()
+		}
+		var p *pharmacy.Prescription
+		if p, err = resend.Prescribe(r.Context(), d.service, grant, both, 0); err == nil && p.Terms != nil {
+			p.Created = withdrawn.Unknown
 			return resend.Withdrawn{Prescription: p, Settled: !p.Unsettled}, nil
 		}
-		if explain(err).status >= http.StatusTooManyRequests {
-			return resend.Withdrawn{}, err
-		}
 	}
-	return resend.Withdraw(r.Context(), d.service, grant, w.Withdrawal, w.status, wait)
+	if err == nil || !withdrawn.Settled {
+		return withdrawn, nil
+	}
+	refusal := *explain(err)
+	refusal.issues = append(slices.Clip(refusal.issues), r4.OperationOutcomeIssue{
+		Severity: r4.IssueSeverityInformation, Code: r4.IssueTypeInformational, Diagnostics: new("the hold is made all the same"),
+	})
+	return resend.Withdrawn{}, &refusal
 }
 
 // prescriptionOf returns nil unless the hospital has a profile, and a prescription with that id has terms.

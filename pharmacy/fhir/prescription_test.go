@@ -114,7 +114,7 @@ func TestAPrescriptionIsHeldResumedChangedAndStopped(t *testing.T) {
 	}
 	c.Dispense(c.Order("plain", "p1", "d0005"))
 	put(revision("active", "31"), http.StatusCreated, `"active"`)
-	put(revision("on-hold", "32", "Q6H", "Q4H"), http.StatusOK, `"on-hold"`)
+	put(revision("on-hold", "32", "Q6H", "Q4H"), http.StatusUnprocessableEntity, "the hold is made")
 	c.wantCreate(takenUnder("d1", byReference), http.StatusUnprocessableEntity, "not_prescribed")
 	put(revision("active", "31"), http.StatusOK, `"on-hold"`)
 	put(revision("on-hold", "33", two, `"value":3`), http.StatusOK, `"value":3`)

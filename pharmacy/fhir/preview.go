@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -50,10 +51,8 @@ func (d *door) preview(into *pharmacy.Preview, body []byte) error {
 		if into.ID = w.OrderID; err != nil {
 			return err
 		}
-		if into.Withdrawal, into.Change = &w.Withdrawal, w.status; w.terms != nil {
-			w.status.Terms = w.terms
-		}
-		return once.CheckName("order_id", once.SendersID(w.OrderID))
+		into.Withdrawal, into.Change = &w.Withdrawal, cmp.Or(w.withTerms, w.status)
+		return cmp.Or(once.CheckName("order_id", once.SendersID(w.OrderID)), w.unclear)
 	}
 	request, err := decode(resource)
 	if err != nil {

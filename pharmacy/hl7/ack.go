@@ -18,6 +18,8 @@ var (
 	acceptCodes  = codes{er7.CA, er7.CE, er7.CR}
 )
 
+const stopsAreMade = "each hold, stop or discharge that has no ERR of its own is made all the same"
+
 // acknowledge returns one ACK for the whole message, with an ERR for each order
 // that has not dispensed. While any order is unsettled the code is "send it
 // again", because a sender that gave up then could drop a dose.
@@ -39,7 +41,12 @@ func (x *exchange) acknowledge(codes codes) []byte {
 	}
 	ack := er7.Acknowledge(x.header, code, foremost.reason)
 	mixed := slices.ContainsFunc(x.orders, func(o *order) bool { return o.Hospital != x.orders[0].Hospital })
+	isMade := func(o *order) bool { return o.isStop() && o.problem == nil }
 	for _, o := range troubled {
+		isBeside := func(stop *order) bool { return isMade(stop) && (o.sequence == 0 || o.sequence == stop.sequence) }
+		if !o.isStop() && slices.ContainsFunc(x.orders, isBeside) {
+			o = &order{Order: o.Order, sequence: o.sequence, idInUse: o.idInUse, problem: o.problem.despite(stopsAreMade)}
+		}
 		ack = appendError(ack, o, x.header.Field(12), mixed)
 	}
 	return ack

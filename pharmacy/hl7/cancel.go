@@ -151,6 +151,9 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	}
 	withdrawn, err := resend.Withdraw(ctx, x.service, x.grant, o.withdrawal, o.change, wait)
 	switch unknown := errors.Is(err, once.ErrNotFound); {
+	case o.unapplied && (withdrawn.Unknown || unknown || errors.Is(err, once.ErrForbidden) || errors.Is(err, pharmacy.ErrNothingHeld)):
+		o.problem = errUnapplied // What it stops may be at the file's hospital.
+		return nil
 	case unknown && o.refusal != nil:
 		o.problem = o.refusal
 		return nil
@@ -163,6 +166,9 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	}
 	if err == nil {
 		o.hearOf(withdrawn)
+	}
+	if err == nil && o.problem == nil && o.restated != nil && withdrawn.Prescription != nil {
+		x.compareRestated(ctx, o)
 	}
 	return err
 }

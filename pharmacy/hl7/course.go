@@ -30,6 +30,8 @@ var courseRules []courseRule
 
 func init() {
 	courseRules = []courseRule{
+		{"PID", honoured(18, "account number", "The `visit`, for want of PV1-19.", nil).of(whole).repeating(), false},
+		{"PV1", honoured(19, "visit number", "The `visit`.", nil).of(whole).repeating(), false},
 		{"ORC", honoured(5, "order status", "HD holds the prescription. Any other is as usual.", (*reading).statusOfCourse), false},
 		{"TQ1", honoured(3, "repeat pattern", isASchedule, (*reading).repeatPattern).of(pattern), true},
 		{"TQ1", honoured(4, "explicit time", needsAFrequency, (*reading).timesOfDay).of(whole).repeating(), false},
@@ -126,10 +128,12 @@ func leastDose(unit int) reader {
 }
 
 // giveFields has, for each segment, its maximum and its minimum give amount, and their unit.
-var giveFields = []struct {
+var giveFields = []giveField{{"RXE", 4, 3, 5}, {"RXO", 3, 2, 4}}
+
+type giveField struct {
 	segment           string
 	most, least, unit int
-}{{"RXE", 4, 3, 5}, {"RXO", 3, 2, 4}}
+}
 
 // readMostGiven takes a prescription's quantity from its give amount, in the segment that has its drug.
 func (r *reading) readMostGiven() {

@@ -57,11 +57,15 @@ type order struct {
 	// cancels says that it asks for its order to be stopped, and withdrawal is how.
 	cancels    bool
 	withdrawal pharmacy.Withdrawal
+	// unapplied says that it was read for another hospital than this replica's file gives its site.
+	unapplied bool
 	// running, unless nil, will give its outcome.
 	running pharmacy.Running
 	// change, unless nil, is what it does to the prescription that has its id. resumes says that it only ends a hold.
 	change  *pharmacy.Change
 	resumes bool
+	// restated is nil unless a hold has its order beside it.
+	restated *restatement
 	// notice, unless nil, is all that it says: it is no order. inRepeatedHour says that its time is the later of two.
 	notice         *pharmacy.Notice
 	inRepeatedHour bool
@@ -91,7 +95,11 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 	x.facility = cmp.Or(site.hospital, valueOf(x.header, 4).String())
 	grant, denial := authenticate(valueOf(x.header, 8).String())
 	if x.grant, x.known = grant, denial == nil; x.known {
-		if err := d.read(ctx, x, p); err != nil {
+		err := d.read(ctx, x, p)
+		if err == nil {
+			err = d.readLaterStops(ctx, x, p)
+		}
+		if err != nil {
 			x.orders, x.refusal = nil, explainError(err)
 		}
 	} else {
@@ -143,7 +151,7 @@ func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byt
 	} else {
 		x.admit(ctx, waits{later: outcomeWait})
 	}
-	switch admitted := x.admitted() || wants(onOutcome, false) && x.onlyCancellationsRefused(); {
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.isPartlyStored(); {
 	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
@@ -285,15 +293,15 @@ func (x *exchange) admitted() bool {
 	return true
 }
 
-// onlyCancellationsRefused reports whether all of the message is stored, but for some cancellations that are refused
-// for good. Only a CA is then true of it, and its second ACK tells of those.
-func (x *exchange) onlyCancellationsRefused() bool {
+// isPartlyStored reports whether some of the message is stored, and the rest is refused for good.
+// Only a CA is then true of it, and its second ACK tells of the rest.
+func (x *exchange) isPartlyStored() bool {
 	stored := false
 	for _, o := range x.orders {
 		switch {
 		case o.problem == nil, o.problem.admitted:
 			stored = true
-		case o.problem.again, !o.cancels:
+		case o.problem.again:
 			return false
 		}
 	}

@@ -16,6 +16,8 @@ type content struct {
 	damage *problem
 	// hidesOrders says that the frame may have an ORC which the message lacks.
 	hidesOrders bool
+	// isJoined says that the frame has another message too.
+	isJoined bool
 }
 
 // parse is given only the start of a frame that is tooLong.
@@ -27,7 +29,11 @@ func parse(frame []byte, tooLong bool) (p content) {
 		p.damage, p.hidesOrders = errTooLong, true
 	case err != nil:
 		p.damage = final(segmentError, "malformed", err.Error())
-		p.hidesOrders = bytes.Count(bytes.ToUpper(frame), []byte("ORC"+message.Header().Separator())) > len(message.All("ORC"))
+		timesIn := func(name string) int {
+			return bytes.Count(bytes.ToUpper(frame), []byte(name+message.Header().Separator()))
+		}
+		p.isJoined = timesIn("MSH") > 1
+		p.hidesOrders = p.isJoined || timesIn("ORC") > len(message.All("ORC"))
 	}
 	p.frame, p.header, p.message = frame, message.Header(), message.InUTF8()
 	return p

@@ -44,6 +44,9 @@ func (r *reading) readMovement() []pharmacy.Notice {
 		m.Cabinet = r.Cabinet(f.where, f.text())
 	}
 	if f, found := r.ownOr(ownDrug, "ZPM-6", "RQD-2"); found {
+		if sites := r.site.sources[ownDrug].paths[0]; f.path.Component == 1 && !f.Part(sites.Component).Empty() {
+			r.found[ownDrug].path.Component = sites.Component // It is coded as an order's is.
+		}
 		m.Drug = r.Drug(f.where, r.codes(f)...)
 	}
 	m.Quantity = r.readAmounts(zpm.quantity)
@@ -80,14 +83,14 @@ func (r *reading) readAmounts(inZPM string) (items int64) {
 	own, requested := r.first(inZPM), r.first("RQD-5")
 	var amounts []intake.Amount
 	if own.where != "" {
-		amounts = append(amounts, intake.Amount{Value: own.text(), Units: own.Texts()[1:], Where: inZPM, UnitWhere: inZPM})
+		amounts = append(amounts, intake.Amount{Value: own.text(), Units: unitsIn(own), Where: inZPM, UnitWhere: inZPM})
 	}
 	inRQD := intake.Amount{Value: requested.text(), Where: "RQD-5", UnitWhere: "RQD-6"}
 	if rqd, count := r.scope.Find("RQD"); count == 1 {
 		inRQD.Units = wordings(valueOf(rqd, 6))
 	}
 	if requested.where != "" {
-		inRQD.Units = append(inRQD.Units, requested.Texts()[1:]...)
+		inRQD.Units = append(inRQD.Units, unitsIn(requested)...)
 		amounts = append(amounts, inRQD)
 	}
 	if len(amounts) == 0 {
@@ -109,6 +112,16 @@ func (r *reading) readAmounts(inZPM string) (items int64) {
 		r.Beside(inRQD)
 	}
 	return items
+}
+
+// unitsIn returns all that follows a number, but for the name of its unit's code system.
+func unitsIn(amount field) (units []string) {
+	for number, part := range amount.Parts() {
+		if number > 1 {
+			units = append(units, wordings(part)...)
+		}
+	}
+	return units
 }
 
 // readTakenAt takes a time in the hour that the clocks repeat for the later one, so that its dose counts for longer.

@@ -23,7 +23,6 @@ var (
 	errUnnoticed  = &problem{condition: otherError, reason: "pending", again: true, admitted: true, text: "it is stored, but the cabinet may be releasing a dose; send the message again to find out"}
 	errRepeatHour = passing("too_new", "its time has no offset, and is in the hour that the clocks repeat, so it is taken for the later one; send the message again then")
 	errRoughLink  = final(otherError, "conflict", "nothing was linked, since a pharmacist unlinked those ids at a time that may be before or after this message's: date it to the second, with an offset, and later than that")
-	errJoined     = final(segmentError, "malformed", "a frame must hold one message, and this one has the segments of another")
 	errFragment   = final(segmentError, "malformed", "ADD, DSC or MSH-14 "+partOfAMessage)
 )
 
@@ -80,8 +79,8 @@ func (s *site) damageTo(p content, read, foreign []string) *problem {
 	}
 	has := func(name string) bool { return len(p.message.All(name)) > 0 }
 	switch {
-	case p.damage == errTooLong:
-		return errTooLong
+	case p.damage == errTooLong, p.isJoined:
+		return p.damage
 	case p.damage != nil && timesIn("BHS"+header.Separator())+timesIn("FHS"+header.Separator()) > 0:
 		return p.damage
 	case slices.ContainsFunc(slices.Concat(read, foreign, s.readsHarmless), mayLack):
@@ -96,15 +95,10 @@ func (s *site) damageTo(p content, read, foreign []string) *problem {
 
 // onlyStopsIfRefused leaves a message's refusals and its discharges, if it has any refusal.
 func onlyStopsIfRefused(notices []*order) []*order {
-	first := slices.IndexFunc(notices, func(o *order) bool { return o.problem != nil })
-	if first < 0 {
+	if !slices.ContainsFunc(notices, func(o *order) bool { return o.problem != nil }) {
 		return notices
 	}
-	isStop := func(o *order) bool { return o.problem == nil && o.notice.Discharge != nil }
-	if refused := notices[first]; slices.ContainsFunc(notices, isStop) {
-		refused.problem = refused.problem.despite("the discharge is made all the same")
-	}
-	return slices.DeleteFunc(notices, func(o *order) bool { return o.problem == nil && !isStop(o) })
+	return slices.DeleteFunc(notices, func(o *order) bool { return o.problem == nil && !o.isStop() })
 }
 
 // A noticeReader reads those of one hospital.

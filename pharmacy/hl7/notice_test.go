@@ -35,16 +35,16 @@ func TestNoticesAreReadOrRefusedByName(t *testing.T) {
 		text, ack string
 		told      []string
 	}{
-		"transfer":      {noticeOf("ADT^A02", "nonsense"), "AA", []string{"{}"}},
+		"transfer":      {noticeOf("ADT^A02", "ZZZ", "nonsense"), "AA", []string{"{}"}},
 		"merges":        {noticeOf("ADT^A40", evn, "PID|1||old~p1", "MRG|old", "PID|2||p2", "MRG|p3"), "AA", []string{`"patient":"p1","same_as":"old","as_of":"2027-01-04T08:00:00Z"`, `"same_as":"p3"`}},
 		"undated merge": {noticeOf("ADT^A40", pid, "MRG|p1"), "AA", []string{`"same_as":"p1","as_of":"1970`}},
 		"no MRG":        {noticeOf("ADT^A40", evn, pid), "AE :malformed", nil},
 		"foreign MRG":   {noticeOf("ADT^A40", evn, pid, "MRG|p2^^^ELSEWHERE^MR"), "AE :unsupported", nil},
-		"discharge":     {noticeOf("ADT^A03", evn, pid, "PV1"+strings.Repeat("|", 19)+"v7"+strings.Repeat("|", 26)+"202701040700-0500"), "AA", []string{`"visit":"v7","at":"2027-01-04T12:00:00Z"`}},
+		"discharge":     {noticeOf("ADT^A03", evn, pid, "PV1"+strings.Repeat("|", 19)+"v7"+strings.Repeat("|", 26)+"20270104070000-0500"), "AA", []string{`"visit":"v7","at":"2027-01-04T12:00:00Z"`}},
 		"no time":       {noticeOf("ADT^A03", pid), "AE :malformed", nil},
 		"test":          {edit(noticeOf("ADT^A03", evn, pid), "|P|", "|T|"), "AE :unsupported", nil},
 		"waste": {noticeOf("OMS^O05", pid, "ORC|NW|o1|m7", zpm+"20270104080000+0000"), "AA", []string{
-			`"movement":"m7","kind":"wasted","patient":"p1","cabinet":"c4","drug":"d1","quantity":2,"at":"2027-01-04T08:00:00Z","by":"n17","witness":"n18","order_id":"o1"}`,
+			`"movement":"m7","kind":"wasted","patient":"p1","cabinet":"c4","drug":"d1","quantity":2,"at":"2027-01-04T08:00:00Z","by":"n17","witness":"n18","order_id":"o1"`,
 		}},
 		"bare removal": {noticeOf("OMS^O05", pid, "ORC|NW|u9|||||||20261101013000", "RQD|1|d1|||1", "ZPM|V|SYS|c4|2|5|d1"), "AA", []string{
 			`"at":"2026-11-01T06:30:00Z","by":"unknown","order_id":"u9","prescription":"u9"`, // It is the later half past one.

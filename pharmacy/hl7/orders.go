@@ -49,14 +49,22 @@ func (s *site) read(ctx context.Context, p content, allow func(hospital string) 
 	}
 	flawed := false
 	for _, o := range cancellations {
-		o.problem = s.readCancellation(o)
+		if o.problem, o.unapplied = s.readCancellation(o), s.unapplied; o.problem != nil && s.unapplied {
+			o.problem = errUnapplied
+		}
 		flawed = flawed || o.problem != nil || allow(o.Hospital) != nil
 	}
+	s.readBesideHolds(head, cancellations)
 	s.readOrders(head, others, refusal, flawed, allow)
-	if refusal != nil && (len(orders) < len(groups) || p.hidesOrders) {
+	if refusal != nil && (p.hidesOrders || len(orders) < len(groups) || slices.ContainsFunc(cancellations, s.mayHaveTerms)) {
 		orders = slices.Insert(orders, 0, &order{problem: refusal}) // It stands for all that were not read.
 	}
 	return orders, refusal
+}
+
+// mayHaveTerms is for a cancellation in a message that is refused. The terms beside it, if it had any, were not all read.
+func (s *site) mayHaveTerms(o *order) bool {
+	return o.withdrawal.Holds && (isAmending(o.orc()) || o.restated != nil) && s.vocabularies.Of(o.Hospital).HasProfile()
 }
 
 // ordersIn returns an order for each group, up to maxCancellations. One that both holds and changes a prescription is

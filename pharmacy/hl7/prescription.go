@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
@@ -22,6 +21,9 @@ const childControl = "CH"
 var (
 	// amendingControls give a prescription new terms, and resumingControls end its hold.
 	amendingControls, resumingControls = []string{"XO", "XX"}, []string{"RL", "OE", "OR"}
+
+	// undoingControls say that the order should never have been placed, so they take effect at once.
+	undoingControls = []string{"CA", "OC", "CR"}
 
 	errUndatedHold = final(missingField, "malformed", "a hold must have a time in as_of (ORC-9, unless the site gives another field), or no resumption could be put after it; nothing was held")
 	errIsAnOrder   = final(duplicateKey, "taken", resend.ErrIsAnOrder.Error())
@@ -55,11 +57,15 @@ func (s *site) checkControl(o *order) *problem {
 // amendsAndHolds reports whether a group that withdraws a prescription also has new terms, which its resumption will need.
 func (s *site) amendsAndHolds(head, group er7.Message) bool {
 	_, code, _ := withdrawnBy(group[0])
-	if !s.hasProfiles || !holdsByControl[code] || !slices.Contains(amendingControls, valueOf(group[0], 1).String()) {
+	if !s.hasProfiles || !holdsByControl[code] || !isAmending(group[0]) {
 		return false
 	}
 	hospital, _ := s.sources[ownHospital].find(slices.Concat(head, group)) // One that is ambiguous is refused later.
-	return s.vocabularies.Of(cmp.Or(s.hospital, hospital.text())).HasProfile() && len(group.All("RXE"))+len(group.All("RXO")) > 0
+	return s.vocabularies.Of(cmp.Or(s.hospital, hospital.text())).HasProfile() && hasTerms(group)
+}
+
+func isAmending(orc er7.Segment) bool {
+	return slices.Contains(amendingControls, strings.ToUpper(valueOf(orc, 1).String()))
 }
 
 // parentsIn returns the ids that ORC-8 gives, other than the order's own.
@@ -105,7 +111,7 @@ func (r *reading) readAsOf() string {
 }
 
 // readTerms is for a prescription whose segments have been checked.
-func (r *reading) readTerms() {
+func (r *reading) readTerms() intake.Course {
 	o := r.order
 	orc, _ := r.scope.Find("ORC")
 	if len(r.parentsIn(orc)) > 0 {
@@ -116,13 +122,23 @@ func (r *reading) readTerms() {
 	o.OrderedAt = cmp.Or(o.OrderedAt, asOf)
 	r.readOrigin()
 	o.Names = o.Names.WithPatient(r.PatientAliases)
-	o.change = resend.ChangeOf(o.Order, r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written), asOf)
+	changed, _ := pharmacy.ParseDate(asOf)
+	course := r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written, changed)
+	o.change = resend.ChangeOf(o.Order, course, asOf)
+	if visits := visitsIn(r.scope); len(visits) > 0 {
+		o.change.Terms.Visit = intake.VisitNamed(visits[0].String())
+	}
+	w := &o.change.Wording
+	if w.Dated = o.dated; !slices.Contains(r.site.controls, valueOf(orc, 1).String()) {
+		w.KeepsStart, w.KeepsVisit, w.TakesEffect = course.MayKeepStart, true, r.effectiveLater(orc)
+	}
 	if valueOf(orc, 5).String() == "HD" {
 		o.change.Status = &pharmacy.Status{Status: pharmacy.Held, AsOf: asOf, Why: whyOf(orc, "ORC-5", "HD")}
 	}
+	return course
 }
 
-// readResumption reads no more than a cancellation does. It changes no terms, whatever follows its ORC.
+// readResumption reads no more than a cancellation does.
 func (r *reading) readResumption() {
 	o := r.order
 	orc, _ := r.scope.Find("ORC")
@@ -138,20 +154,12 @@ func (r *reading) readResumption() {
 	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Origin: o.Origin, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
 	named.Patients, named.PatientAliases = r.possiblePatients()
 	o.change = resend.StatusOf(named, o.OrderedAt)
-	o.change.Status.Status = pharmacy.Active
-	r.refuseLaterResumption(fieldOf(orc, 15))
-}
-
-// refuseLaterResumption is given its effective time. Nothing is kept for later.
-func (r *reading) refuseLaterResumption(f field) {
-	if f.String() == "" {
-		return
+	o.change.Status.Status, o.change.Wording.Dated = pharmacy.Active, o.dated
+	if f := fieldOf(orc, 15); f.String() != "" {
+		r.meaningsOf(f.where, f.String()) // One that can't be read may be later.
 	}
-	effective, _, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
-	if err != nil {
-		r.Malformed(f.where, err.Error())
-	} else if min(effective.Sub(r.order.dated.Last), effective.Sub(time.Unix(0, r.sendersClockNS()))) > sameMoment {
-		r.Refuse(f.where, "is later than the message, and a resumption takes effect at once: send it when it is due")
+	if !r.effectiveLater(orc).IsZero() {
+		r.Refuse("ORC-15", "is later than the message, and a resumption takes effect at once: send it when it is due")
 	}
 }
 
@@ -164,18 +172,27 @@ func (r *reading) readStop() *problem {
 	r.readSent()
 	asOf := r.readAsOf()
 	if isOfDose := len(r.parentsIn(o.orc())) > 0; isOfDose || r.Kind() == intake.PlainDose {
-		o.change = resend.StatusUnlessOrdered(o.withdrawal, asOf, isOfDose)
+		if o.change = resend.StatusUnlessOrdered(o.withdrawal, asOf, isOfDose); o.change != nil && o.withdrawal.Holds {
+			o.change.Wording.Dated = o.dated
+		}
 		return nil
 	}
 	if asOf == "" && o.withdrawal.Holds {
 		return errUndatedHold
 	}
 	o.change = resend.StatusOf(o.withdrawal, asOf)
+	o.change.Wording.Dated = o.dated
+	if _, code, _ := withdrawnBy(o.orc()); !slices.Contains(undoingControls, code) {
+		o.change.Wording.TakesEffect = r.effectiveLater(o.orc())
+	}
 	return nil
 }
 
 // prescribe sets the order's problem, unless it returns an error.
 func (x *exchange) prescribe(ctx context.Context, o *order, wait waits) error {
+	if o.resumes && o.change.Terms != nil && x.service.MaySubmit(x.grant, o.Hospital) != nil {
+		*o.change = o.change.OnlyRestating()
+	}
 	p, err := resend.Prescribe(ctx, x.service, x.grant, *o.change, wait.now)
 	if errors.Is(err, resend.ErrIsAnOrder) {
 		o.refuseUnlessResent(errIsAnOrder)
@@ -195,7 +212,15 @@ func (o *order) hearOf(w resend.Withdrawn) {
 	if w.Unknown {
 		o.remark = "no_order"
 	}
-	if p := w.Prescription; p != nil && p.Status != cmp.Or(o.change.Status, &pharmacy.Status{Status: pharmacy.Active}).Status {
+	p := w.Prescription
+	if p == nil || p.Terms == nil && p.Status == pharmacy.Active {
+		return
+	}
+	if p.Status != cmp.Or(o.change.Status, &pharmacy.Status{Status: pharmacy.Active}).Status {
 		o.remark = p.Status
+	} else if p.Status == pharmacy.Active {
+		if end, _ := pharmacy.ParseDate(p.End); end.Before(o.dated.Last) {
+			o.remark = "ended"
+		}
 	}
 }

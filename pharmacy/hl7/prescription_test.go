@@ -98,7 +98,7 @@ func (w *ward) Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy
 
 func (w *ward) door() *fixture {
 	f := newConfiguredFixture(w.t, w.tables)
-	f.service = w
+	f.service, f.clock = w, func() time.Time { return w.cell.Now }
 	return f
 }
 

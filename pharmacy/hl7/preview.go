@@ -59,6 +59,9 @@ func (s *site) previewOf(o *order, ofAll []*problem) pharmacy.Preview {
 	if !o.cancels {
 		found = append(found, s.checkControl(o), s.checkHospital(o, func(string) error { return nil }), s.bar(o.Hospital))
 	}
+	if o.restated != nil && o.restated.isUnclear {
+		found = append(found, o.restated.problem.despite(holdIsMade))
+	}
 	if first := cmp.Or(o.problem, o.refusal); slices.Contains(ofAll, first) && first != nil {
 		found = append(found, errBeside)
 	} else if len(o.problems) == 0 {

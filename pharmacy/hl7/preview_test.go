@@ -42,7 +42,7 @@ func TestAPreviewFindsAProblemJustWhereTheDoorDoes(t *testing.T) {
 			x, previews := f.open(t.Context(), f.keeper.Check, frame, false), preview(frame)
 			refused, found := x.refusal != nil, false
 			for _, o := range x.orders {
-				refused = refused || o.problem != nil || o.refusal != nil
+				refused = refused || o.problem != nil || o.refusal != nil || o.restated != nil && o.restated.isUnclear
 			}
 			for _, p := range previews {
 				found = found || len(p.Problems) > 0

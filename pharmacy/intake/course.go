@@ -20,6 +20,8 @@ type course struct {
 	saysOnce string
 	// timesOfDay is a field that gives some.
 	timesOfDay string
+	// noRefills is a field that allows none.
+	noRefills string
 }
 
 // A frequency is a spacing, and where the message gives it. The zero frequency is none.
@@ -107,7 +109,7 @@ func (d *Draft) Interval(a Amount) { d.course.interval = d.lengthOf(a) }
 // Recurs notes that there are so many doses in each period. A vocabulary lists one in 6 h as Q6H, and two in 1 d as 2xQ1D.
 func (d *Draft) Recurs(times int, period Amount) {
 	c := d.course
-	c.recurs, c.recursAs = d.lengthOf(period), "q"+period.Value+period.unit()
+	c.recurs, c.recursAs = d.lengthOf(period), "q"+plainNumber(period.Value)+period.unit()
 	if times < 1 {
 		d.Malformed(period.Where, "must have a frequency from 1")
 	} else if times > 1 {
@@ -121,12 +123,25 @@ type Course struct {
 	Every, Early time.Duration
 	// MaxDoses is zero for no limit.
 	MaxDoses int64
+	// Lasts counts from Begins. It and Until are zero unless the message gives them.
+	Begins, Until time.Time
+	Lasts         time.Duration
+	// HasTiming says that the message gives a frequency or a number of doses.
+	HasTiming bool
+	// MayKeepStart says that it gives no start, and is not for a single dose. As a change, it then moves none.
+	MayKeepStart bool
 }
 
-// Course returns what was noted of a prescription that was written then. Where names the place of its timing. Call it last.
-func (d *Draft) Course(where string, written time.Time) Course {
+// IsUnclear reports whether it has a timing that could not be read.
+func (c Course) IsUnclear() bool { return c.HasTiming && c.Every == 0 && c.MaxDoses == 0 }
+
+// Course returns what was noted of a prescription that was written then, and last changed at asOf. Where names the place of its timing. Call it last.
+func (d *Draft) Course(where string, written, asOf time.Time) Course {
+	c := d.course
+	d.weighNoRefills()
 	spaced := d.spacing(where)
-	course := Course{Every: spaced.every, Early: spaced.early, MaxDoses: d.course.maxDoses}
+	course := Course{Every: spaced.every, Early: spaced.early, MaxDoses: c.maxDoses, Lasts: c.lasts.length}
+	course.HasTiming = c.maxDoses != 0 || cmp.Or(c.own.where, c.prescribed.where, c.recurs.where, c.interval.where) != ""
 	if spaced.single {
 		course.MaxDoses = 1
 	}
@@ -137,7 +152,7 @@ func (d *Draft) Course(where string, written time.Time) Course {
 	if course.MaxDoses != 1 && saysOnce != "" {
 		d.Refuse(saysOnce, "speaks of a single dose, and the timing is of several")
 	}
-	course.Start, course.End = d.span(written, spaced.single)
+	d.span(&course, written, asOf, spaced.single)
 	return course
 }
 
@@ -175,7 +190,7 @@ func (d *Draft) spacing(where string) spacing {
 }
 
 // span lets a prescription with no end last for as long as one can, and a single dose as long as a plain one does.
-func (d *Draft) span(written time.Time, single bool) (start, end time.Time) {
+func (d *Draft) span(course *Course, written, asOf time.Time, single bool) {
 	s := d.schedule
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
 	if !from.given() {
@@ -185,6 +200,8 @@ func (d *Draft) span(written time.Time, single bool) (start, end time.Time) {
 		until = earliest(bound{from.at.Add(MinPeriod), s.end.where}, s.validUntil)
 	}
 	begins := cmp.Or(s.own.start, s.prescribed.start, from).at // A change may take effect long after the course began.
+	course.Begins, course.Until = begins, until.at
+	course.MayKeepStart = !single && !cmp.Or(s.own.start, s.prescribed.start, s.validFrom).given()
 	if lasts := d.course.lasts; lasts.where != "" {
 		until = earliest(until, bound{begins.Add(lasts.length), lasts.where})
 	}
@@ -193,12 +210,33 @@ func (d *Draft) span(written time.Time, single bool) (start, end time.Time) {
 	}
 	switch {
 	case !until.given():
-		until.at = from.at.Add(MaxCourse)
+		until.at = latest(bound{from.at.Add(MaxCourse), from.where}, bound{asOf.Add(leastOpenCourse), from.where}).at
 	case from.at.IsZero(): // The door has reported its date.
 	case until.at.Before(from.at):
 		d.Malformed(until.where, "ends the prescription before "+from.where+" starts it")
-	case until.at.Sub(from.at) > MaxCourse:
-		d.Refuse(until.where, "is over 366 days after the start: leave it out for a prescription that lasts until it is stopped")
+	case until.at.Sub(from.at) > MaxCourse && until.at.Sub(asOf) > MaxCourse:
+		d.Refuse(until.where, "is over 366 days after the start: leave it out, and send the prescription again within half a year to keep it going")
 	}
-	return from.at, until.at
+	if course.Start, course.End = from.at, until.at; until.at.Sub(from.at) > MaxCourse { // Only its past is cut short.
+		course.Start = until.at.Add(-MaxCourse)
+	}
+}
+
+// leastOpenCourse is how long after its last change a prescription with no end lasts at least, however long ago it started.
+const leastOpenCourse = MaxCourse / 2
+
+// NoRefills notes that a field allows no second dispensing. Many senders say so of every course that is given in a hospital.
+func (d *Draft) NoRefills(where string) { d.course.noRefills = where }
+
+// weighNoRefills leaves a course that has its own limit, and takes one with no frequency for a single dose.
+func (d *Draft) weighNoRefills() {
+	c, s := d.course, d.schedule
+	said := cmp.Or(c.own, c.prescribed)
+	switch {
+	case c.noRefills == "", c.maxDoses != 0:
+	case said.single, said.where == "" && c.recurs.where == "":
+		c.maxDoses = 1
+	case c.lasts.where == "" && !s.end.given() && !s.validUntil.given():
+		d.Refuse(c.noRefills, "is 0, which may mean one dose or no limit: give the timing a count or an end, or leave this out")
+	}
 }

@@ -105,3 +105,13 @@ func (r ratio) equals(other ratio) bool { return r.known() && other.known() && r
 func (r ratio) isPositive() bool { return r.large != nil || r.over > 0 }
 
 func (r ratio) String() string { return r.big().String() }
+
+// plainNumber writes a decimal with no needless zero or sign, so that 6.0 is 6.
+func plainNumber(text string) string {
+	value := decimalOf(text)
+	if !value.known() {
+		return text
+	}
+	places, _ := value.big().FloatPrec()
+	return value.big().FloatString(places)
+}

@@ -29,7 +29,10 @@ var (
 
 // ChangeOf returns the terms of a prescription that a door has read as an order, with all that says whose they are.
 func ChangeOf(o pharmacy.Order, course intake.Course, asOf string) *pharmacy.Change {
-	return &pharmacy.Change{Hospital: o.Hospital, ID: o.OrderID, Terms: TermsOf(o, course, asOf), Origin: o.Origin, Names: o.Names}
+	return &pharmacy.Change{
+		Hospital: o.Hospital, ID: o.OrderID, Terms: TermsOf(o, course, asOf), Origin: o.Origin, Names: o.Names,
+		Wording: pharmacy.Wording{Begins: course.Begins, Until: course.Until, Lasts: course.Lasts},
+	}
 }
 
 // TermsOf returns those of a prescription that a door has read as an order.

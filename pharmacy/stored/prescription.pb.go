@@ -70,7 +70,7 @@ func (x Status_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Kind.Descriptor instead.
 func (Status_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4, 0}
+	return file_prescription_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Prescription is what its senders have said. A change has only one of the two parts.
@@ -85,6 +85,11 @@ type Prescription struct {
 	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
 	// Whether a discharge had stopped it when its terms last came.
 	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
+	// As_sent has the latest terms, if terms had to be worked out from them. Basis has those whose start they keep, if they give none.
+	AsSent *Terms `protobuf:"bytes,573,opt,name=as_sent,json=asSent,proto3" json:"as_sent,omitempty"`
+	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
+	// When a stop takes effect that was sent for later, or zero.
+	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
 	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
 	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
 	// Until it has terms, the statuses whose messages said whose they are.
@@ -92,6 +97,7 @@ type Prescription struct {
 	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
 	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
 	MustResume       bool       `protobuf:"varint,603,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`
+	Wording          *Wording   `protobuf:"bytes,576,opt,name=wording,proto3" json:"wording,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -168,6 +174,27 @@ func (x *Prescription) GetDischarged() bool {
 	return false
 }
 
+func (x *Prescription) GetAsSent() *Terms {
+	if x != nil {
+		return x.AsSent
+	}
+	return nil
+}
+
+func (x *Prescription) GetBasis() *Terms {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *Prescription) GetStopsAtNs() int64 {
+	if x != nil {
+		return x.StopsAtNs
+	}
+	return 0
+}
+
 func (x *Prescription) GetSenders() []*Mention {
 	if x != nil {
 		return x.Senders
@@ -203,6 +230,82 @@ func (x *Prescription) GetMustResume() bool {
 	return false
 }
 
+func (x *Prescription) GetWording() *Wording {
+	if x != nil {
+		return x.Wording
+	}
+	return nil
+}
+
+// pharmacy.Wording explains these, and those of the same names in Terms.
+type Wording struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestAsOfNs  int64                  `protobuf:"varint,1,opt,name=latest_as_of_ns,json=latestAsOfNs,proto3" json:"latest_as_of_ns,omitempty"`
+	KeepsVisit    bool                   `protobuf:"varint,2,opt,name=keeps_visit,json=keepsVisit,proto3" json:"keeps_visit,omitempty"`
+	TakesEffectNs int64                  `protobuf:"varint,3,opt,name=takes_effect_ns,json=takesEffectNs,proto3" json:"takes_effect_ns,omitempty"`
+	Restates      *Terms                 `protobuf:"bytes,4,opt,name=restates,proto3" json:"restates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wording) Reset() {
+	*x = Wording{}
+	mi := &file_prescription_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wording) ProtoMessage() {}
+
+func (x *Wording) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wording.ProtoReflect.Descriptor instead.
+func (*Wording) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Wording) GetLatestAsOfNs() int64 {
+	if x != nil {
+		return x.LatestAsOfNs
+	}
+	return 0
+}
+
+func (x *Wording) GetKeepsVisit() bool {
+	if x != nil {
+		return x.KeepsVisit
+	}
+	return false
+}
+
+func (x *Wording) GetTakesEffectNs() int64 {
+	if x != nil {
+		return x.TakesEffectNs
+	}
+	return 0
+}
+
+func (x *Wording) GetRestates() *Terms {
+	if x != nil {
+		return x.Restates
+	}
+	return nil
+}
+
 // Mention is what one message has said of whose prescription it means.
 type Mention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +317,7 @@ type Mention struct {
 
 func (x *Mention) Reset() {
 	*x = Mention{}
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +329,7 @@ func (x *Mention) String() string {
 func (*Mention) ProtoMessage() {}
 
 func (x *Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +342,7 @@ func (x *Mention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mention.ProtoReflect.Descriptor instead.
 func (*Mention) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{1}
+	return file_prescription_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Mention) GetParticulars() []string {
@@ -258,24 +361,29 @@ func (x *Mention) GetStatus() *Status {
 
 // pharmacy.Terms explains these.
 type Terms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Patient       string                 `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
-	Drug          string                 `protobuf:"bytes,2,opt,name=drug,proto3" json:"drug,omitempty"`
-	Quantity      int64                  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	Start         *Moment                `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           *Moment                `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
-	AsOf          *Moment                `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	EveryS        int64                  `protobuf:"varint,7,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
-	EarlyS        int64                  `protobuf:"varint,8,opt,name=early_s,json=earlyS,proto3" json:"early_s,omitempty"`
-	MaxDoses      int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
-	Visit         string                 `protobuf:"bytes,20,opt,name=visit,proto3" json:"visit,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Patient  string                 `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
+	Drug     string                 `protobuf:"bytes,2,opt,name=drug,proto3" json:"drug,omitempty"`
+	Quantity int64                  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Start    *Moment                `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End      *Moment                `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	AsOf     *Moment                `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	EveryS   int64                  `protobuf:"varint,7,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
+	EarlyS   int64                  `protobuf:"varint,8,opt,name=early_s,json=earlyS,proto3" json:"early_s,omitempty"`
+	MaxDoses int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
+	Visit    string                 `protobuf:"bytes,20,opt,name=visit,proto3" json:"visit,omitempty"`
+	// It is zero if that is the start.
+	BeginsNs      int64 `protobuf:"varint,21,opt,name=begins_ns,json=beginsNs,proto3" json:"begins_ns,omitempty"`
+	KeepsStart    bool  `protobuf:"varint,22,opt,name=keeps_start,json=keepsStart,proto3" json:"keeps_start,omitempty"`
+	LastsNs       int64 `protobuf:"varint,23,opt,name=lasts_ns,json=lastsNs,proto3" json:"lasts_ns,omitempty"`
+	UntilNs       int64 `protobuf:"varint,24,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +395,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +408,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2}
+	return file_prescription_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Terms) GetPatient() string {
@@ -373,6 +481,34 @@ func (x *Terms) GetVisit() string {
 	return ""
 }
 
+func (x *Terms) GetBeginsNs() int64 {
+	if x != nil {
+		return x.BeginsNs
+	}
+	return 0
+}
+
+func (x *Terms) GetKeepsStart() bool {
+	if x != nil {
+		return x.KeepsStart
+	}
+	return false
+}
+
+func (x *Terms) GetLastsNs() int64 {
+	if x != nil {
+		return x.LastsNs
+	}
+	return 0
+}
+
+func (x *Terms) GetUntilNs() int64 {
+	if x != nil {
+		return x.UntilNs
+	}
+	return 0
+}
+
 // Written has the earliest start and the earliest as_of of all the terms that have named one visit, or none.
 type Written struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +521,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +533,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +546,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3}
+	return file_prescription_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Written) GetVisit() string {
@@ -445,7 +581,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +593,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +606,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4}
+	return file_prescription_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetKind() Status_Kind {
@@ -499,13 +635,14 @@ type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Ns            int64                  `protobuf:"zigzag64,2,opt,name=ns,proto3" json:"ns,omitempty"`
+	HasNoZone     bool                   `protobuf:"varint,3,opt,name=has_no_zone,json=hasNoZone,proto3" json:"has_no_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_prescription_proto_msgTypes[5]
+	mi := &file_prescription_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +654,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[5]
+	mi := &file_prescription_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +667,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{5}
+	return file_prescription_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Moment) GetText() string {
@@ -545,6 +682,13 @@ func (x *Moment) GetNs() int64 {
 		return x.Ns
 	}
 	return 0
+}
+
+func (x *Moment) GetHasNoZone() bool {
+	if x != nil {
+		return x.HasNoZone
+	}
+	return false
 }
 
 // Course is what has been released under a prescription.
@@ -565,7 +709,7 @@ type Course struct {
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_prescription_proto_msgTypes[6]
+	mi := &file_prescription_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +721,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[6]
+	mi := &file_prescription_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +734,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{6}
+	return file_prescription_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Course) GetDoses() int64 {
@@ -651,7 +795,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_prescription_proto_msgTypes[7]
+	mi := &file_prescription_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +807,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[7]
+	mi := &file_prescription_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +820,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{7}
+	return file_prescription_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Listed) GetId() string {
@@ -753,7 +897,7 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\xc9\x03\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xeb\x04\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -762,16 +906,26 @@ const file_prescription_proto_rawDesc = "" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12,\n" +
+	"discharged\x12)\n" +
+	"\aas_sent\x18\xbd\x04 \x01(\v2\x0f.pharmacy.TermsR\x06asSent\x12&\n" +
+	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x12\x1f\n" +
+	"\vstops_at_ns\x18\xbf\x04 \x01(\x03R\tstopsAtNs\x12,\n" +
 	"\asenders\x18\xd8\x04 \x03(\v2\x11.pharmacy.MentionR\asenders\x12(\n" +
 	"\x05early\x18\xd9\x04 \x03(\v2\x11.pharmacy.MentionR\x05early\x12!\n" +
 	"\vparticulars\x18\xda\x04 \x03(\tR\vparticulars\x12-\n" +
 	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\x12 \n" +
 	"\vmust_resume\x18\xdb\x04 \x01(\bR\n" +
-	"mustResumeJ\x06\b\xa6\x04\x10\xa7\x04\"U\n" +
+	"mustResume\x12,\n" +
+	"\awording\x18\xc0\x04 \x01(\v2\x11.pharmacy.WordingR\awordingJ\x06\b\xa6\x04\x10\xa7\x04\"\xa6\x01\n" +
+	"\aWording\x12%\n" +
+	"\x0flatest_as_of_ns\x18\x01 \x01(\x03R\flatestAsOfNs\x12\x1f\n" +
+	"\vkeeps_visit\x18\x02 \x01(\bR\n" +
+	"keepsVisit\x12&\n" +
+	"\x0ftakes_effect_ns\x18\x03 \x01(\x03R\rtakesEffectNs\x12+\n" +
+	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"U\n" +
 	"\aMention\x12 \n" +
 	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
-	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\xa9\x02\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\x9d\x03\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -782,7 +936,12 @@ const file_prescription_proto_rawDesc = "" +
 	"\aevery_s\x18\a \x01(\x03R\x06everyS\x12\x17\n" +
 	"\aearly_s\x18\b \x01(\x03R\x06earlyS\x12\x1b\n" +
 	"\tmax_doses\x18\t \x01(\x03R\bmaxDoses\x12\x14\n" +
-	"\x05visit\x18\x14 \x01(\tR\x05visit\"T\n" +
+	"\x05visit\x18\x14 \x01(\tR\x05visit\x12\x1b\n" +
+	"\tbegins_ns\x18\x15 \x01(\x03R\bbeginsNs\x12\x1f\n" +
+	"\vkeeps_start\x18\x16 \x01(\bR\n" +
+	"keepsStart\x12\x19\n" +
+	"\blasts_ns\x18\x17 \x01(\x03R\alastsNs\x12\x19\n" +
+	"\buntil_ns\x18\x18 \x01(\x03R\auntilNs\"T\n" +
 	"\aWritten\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\tR\x05visit\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x18\n" +
@@ -795,10 +954,11 @@ const file_prescription_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +
-	"\aSTOPPED\x10\x02\",\n" +
+	"\aSTOPPED\x10\x02\"L\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\x9b\x01\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\x12\x1e\n" +
+	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\x9b\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
@@ -832,36 +992,41 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
-	(*Mention)(nil),      // 2: pharmacy.Mention
-	(*Terms)(nil),        // 3: pharmacy.Terms
-	(*Written)(nil),      // 4: pharmacy.Written
-	(*Status)(nil),       // 5: pharmacy.Status
-	(*Moment)(nil),       // 6: pharmacy.Moment
-	(*Course)(nil),       // 7: pharmacy.Course
-	(*Listed)(nil),       // 8: pharmacy.Listed
+	(*Wording)(nil),      // 2: pharmacy.Wording
+	(*Mention)(nil),      // 3: pharmacy.Mention
+	(*Terms)(nil),        // 4: pharmacy.Terms
+	(*Written)(nil),      // 5: pharmacy.Written
+	(*Status)(nil),       // 6: pharmacy.Status
+	(*Moment)(nil),       // 7: pharmacy.Moment
+	(*Course)(nil),       // 8: pharmacy.Course
+	(*Listed)(nil),       // 9: pharmacy.Listed
 }
 var file_prescription_proto_depIdxs = []int32{
-	3,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
-	5,  // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
-	4,  // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
-	2,  // 3: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
-	2,  // 4: pharmacy.Prescription.early:type_name -> pharmacy.Mention
-	5,  // 5: pharmacy.Mention.status:type_name -> pharmacy.Status
-	6,  // 6: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	6,  // 7: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	6,  // 8: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0,  // 9: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	6,  // 10: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	8,  // 11: pharmacy.Course.listed:type_name -> pharmacy.Listed
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
+	6,  // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
+	5,  // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
+	4,  // 3: pharmacy.Prescription.as_sent:type_name -> pharmacy.Terms
+	4,  // 4: pharmacy.Prescription.basis:type_name -> pharmacy.Terms
+	3,  // 5: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
+	3,  // 6: pharmacy.Prescription.early:type_name -> pharmacy.Mention
+	2,  // 7: pharmacy.Prescription.wording:type_name -> pharmacy.Wording
+	4,  // 8: pharmacy.Wording.restates:type_name -> pharmacy.Terms
+	6,  // 9: pharmacy.Mention.status:type_name -> pharmacy.Status
+	7,  // 10: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	7,  // 11: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	7,  // 12: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0,  // 13: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	7,  // 14: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	9,  // 15: pharmacy.Course.listed:type_name -> pharmacy.Listed
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -875,7 +1040,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
