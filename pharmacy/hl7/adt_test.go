@@ -44,6 +44,7 @@ func (w *ward) want(text, wantACK, wantStatus string) {
 }
 
 func TestNoADTWithAnotherPatientInMRGGetsAAUnlessItLinksThem(t *testing.T) {
+	t.Parallel()
 	w, linking := newWard(t), ""
 	door := w.door()
 	for number := 1; number <= 70; number++ {
@@ -61,6 +62,7 @@ func TestNoADTWithAnotherPatientInMRGGetsAAUnlessItLinksThem(t *testing.T) {
 }
 
 func TestWhichADTsAreRefused(t *testing.T) {
+	t.Parallel()
 	w := newWard(t)
 	door := w.door()
 	for _, event := range []string{"A11", "A13", "A37", "A99", "Q22"} {
@@ -77,6 +79,7 @@ func TestWhichADTsAreRefused(t *testing.T) {
 }
 
 func TestAMergeIsReadWhereTheSiteHasThePatient(t *testing.T) {
+	t.Parallel()
 	w := newWard(t)
 	w.tables.Sites = []settings.Site{{Facility: "h1", Fields: map[string][]string{"patient": {"PID-3(2)"}}}}
 	w.door().wantRefusal(t, adt("A40", "PID-3", "e1~m1", "MRG-1", "e2"), "MRG-1")
@@ -86,6 +89,7 @@ func TestAMergeIsReadWhereTheSiteHasThePatient(t *testing.T) {
 }
 
 func TestWhatEachDischargeStops(t *testing.T) {
+	t.Parallel()
 	running, later := []string{"PV1-19", "stay"}, []string{"PV1-19", "stay", "TQ1-7", "202701050800"}
 	for name, c := range map[string]struct {
 		terms        []string
@@ -115,6 +119,7 @@ func TestWhatEachDischargeStops(t *testing.T) {
 }
 
 func TestAChangeThatNamesNoVisitKeepsItsPrescriptions(t *testing.T) {
+	t.Parallel()
 	w := newWard(t)
 	w.want(course("PV1-19", "stay"), "AA", "active")
 	w.want(course("ORC-1", "XO", "ORC-9", "20270104083030", "RXE-10", "1"), "AA", "active")
@@ -122,6 +127,7 @@ func TestAChangeThatNamesNoVisitKeepsItsPrescriptions(t *testing.T) {
 }
 
 func TestNoFrameThatHoldsMoreThanOneMessageGetsAAAndItsStopsAreMade(t *testing.T) {
+	t.Parallel()
 	stop, other := status("DC", "31"), status("DC", "31", "ORC-2", "o9")
 	for _, joint := range []string{"", "\n", "\ufeff", "\x1c\r\v"} {
 		for _, pair := range [][2]string{{adt("A08"), stop}, {adt("A02"), adt("A03")}, {other, adt("A03")}, {adt("A03"), adt("A08")}, {other, stop}} {
@@ -139,6 +145,7 @@ func TestNoFrameThatHoldsMoreThanOneMessageGetsAAAndItsStopsAreMade(t *testing.T
 }
 
 func TestADamagedDischargeIsMadeUnlessWhatItReadsIsBroken(t *testing.T) {
+	t.Parallel()
 	for text, want := range map[string][2]string{
 		adt("A03") + "OBX|1|ED|||" + strings.Repeat("x", 100) + "\rDSC|1\r": {"AE :malformed", "stopped"},
 		adt("A03", "PID-11", "1 High\nStreet"):                              {"AE :malformed", "stopped"},
@@ -151,6 +158,7 @@ func TestADamagedDischargeIsMadeUnlessWhatItReadsIsBroken(t *testing.T) {
 }
 
 func TestADischargeWithNoZoneGetsAAOnlyFromASenderThatKeepsUTC(t *testing.T) {
+	t.Parallel()
 	zoneless := func(clock string) string { return adt("A03", "MSH-7", "20270104"+clock, "EVN-2", "20270104"+clock) }
 	w := newWard(t)
 	w.want(course(), "AA", "active")
@@ -165,8 +173,8 @@ func TestADischargeWithNoZoneGetsAAOnlyFromASenderThatKeepsUTC(t *testing.T) {
 }
 
 func TestANewSitesStopsAreKeptByTheirSenderUntilItIsApplied(t *testing.T) {
-	w := newWard(t)
-	w.cellDesk.apply(t, w.tables)
+	t.Parallel()
+	w := newWard(t, namedBy(profile()))
 	w.want(course(), "AA", "active")
 	w.tables.Sites = []settings.Site{{Facility: "ADMITTING", Hospital: "h1"}}
 	w.want(adt("A03", "MSH-4", "ADMITTING"), "AR :cannot_tell", "active")

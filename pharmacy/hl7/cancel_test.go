@@ -144,7 +144,7 @@ func TestEachCodeThatWithdrawsAnOrderStopsIt(t *testing.T) {
 	}
 }
 
-func TestAMessageThatIsPartlyStoredGetsCA(t *testing.T) {
+func TestALateCancellationDoesNotKeepItsMessageFromCA(t *testing.T) {
 	for text, want := range map[string]string{
 		message("d1") + "ORC|DC|late":          "CA / AE late:too_late",
 		message("d1", "taken"):                 "CA / AE o2:taken",

@@ -23,6 +23,11 @@ type content struct {
 // parse is given only the start of a frame that is tooLong.
 func parse(frame []byte, tooLong bool) (p content) {
 	message, err := er7.Parse(frame)
+	if next := joinedAt(frame, err); next > 0 && !tooLong { // No segment of the next may pass for one of the first.
+		p = parse(frame[:next], false)
+		p.frame, p.damage, p.isJoined, p.hidesOrders = frame, errJoined, true, true
+		return p
+	}
 	switch {
 	case tooLong:
 		message.BreakOff()
@@ -32,8 +37,7 @@ func parse(frame []byte, tooLong bool) (p content) {
 		timesIn := func(name string) int {
 			return bytes.Count(bytes.ToUpper(frame), []byte(name+message.Header().Separator()))
 		}
-		p.isJoined = timesIn("MSH") > 1
-		p.hidesOrders = p.isJoined || timesIn("ORC") > len(message.All("ORC"))
+		p.hidesOrders = timesIn("MSH") > 1 || timesIn("ORC") > len(message.All("ORC"))
 	}
 	p.frame, p.header, p.message = frame, message.Header(), message.InUTF8()
 	return p

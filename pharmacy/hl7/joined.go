@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"bytes"
 	"context"
 	"regexp"
 	"slices"
@@ -13,8 +14,21 @@ var errJoined = final(segmentError, "malformed", "a frame must hold one message"
 // nextHeader matches where a line begins with an MSH, perhaps after a byte order mark or the bytes of a frame.
 var nextHeader = regexp.MustCompile(`[\r\n][\x{FEFF}\v\x1c]*(MSH[^\w\s])`)
 
+// joinedAt returns where the second message of a frame begins, or 0. It is given the error of the frame's parsing.
+func joinedAt(frame []byte, err error) int {
+	if err == nil || !bytes.HasPrefix(bytes.TrimLeft(frame, "\ufeff\r\n"), []byte("MSH")) {
+		return 0
+	}
+	first := bytes.Index(frame, []byte("MSH"))
+	if at := nextHeader.FindIndex(frame[first:]); at != nil {
+		return first + at[0]
+	}
+	return 0
+}
+
 // laterMessages returns those that follow a frame's first.
 func laterMessages(frame []byte) (messages []content) {
+	frame = frame[bytes.Index(frame, []byte("MSH")):]
 	starts := nextHeader.FindAllSubmatchIndex(frame, maxOrders+1)
 	for i, at := range starts[:min(len(starts), maxOrders)] {
 		end := len(frame)
@@ -30,7 +44,7 @@ func laterMessages(frame []byte) (messages []content) {
 
 // readLaterStops reads only the messages that have the first one's token.
 func (d *Door) readLaterStops(ctx context.Context, x *exchange, p content) error {
-	if !p.isJoined || p.damage == errTooLong || len(p.message) == 1 { // A batch has only a header.
+	if !p.isJoined {
 		return nil
 	}
 	if x.refusal != nil && len(x.orders) == 0 {

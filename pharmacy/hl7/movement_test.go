@@ -44,8 +44,7 @@ func TestAMovementIsReadAsAnOrderIsOrRefusedByName(t *testing.T) {
 }
 
 func TestAMovementIsMadeOnceThroughAChangeOfKey(t *testing.T) {
-	w := newWard(t)
-	w.cellDesk.apply(t, w.tables)
+	w := newWard(t, namedBy(profile()))
 	w.want(removal(), "AA", "active")
 	w.cell.Tick(time.Second)
 	w.tables.Sites = []settings.Site{{Facility: "h1", Fields: map[string][]string{"order_id": {"ORC-3"}}}}

@@ -43,8 +43,8 @@ func profile() *settings.Tables {
 	}})
 }
 
-func newWard(t *testing.T) *ward {
-	w := &ward{cellDesk: newCellDesk(t), t: t, tables: profile()}
+func newWard(t *testing.T, edits ...func(*wire.Settings)) *ward {
+	w := &ward{cellDesk: newCellDesk(t, edits...), t: t, tables: profile()}
 	w.desk, _ = wardtest.Serve(t, w.cell)
 	return w
 }

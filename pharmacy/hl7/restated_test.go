@@ -14,6 +14,7 @@ func restating(control, second string, fieldsAndValues ...string) string {
 
 // Whatever control it comes with and whatever is wrong beside it, a stricter term is applied or its message is refused.
 func TestNoMessageGetsAAWhileItsStricterTermsAreDropped(t *testing.T) {
+	t.Parallel()
 	stricter := map[string][]string{
 		"quantity": {"RXE-10", "1"}, "frequency": {"TQ1-3", "BID"}, "unlisted": {"TQ1-3", "Q48H"}, "doses": {"TQ1-14", "2"}, "end": {"TQ1-8", "20270105"},
 		"unit": {"RXE-11", "mL"},
@@ -37,6 +38,7 @@ func TestNoMessageGetsAAWhileItsStricterTermsAreDropped(t *testing.T) {
 }
 
 func TestAHoldOrAResumptionMayRestateItsOrder(t *testing.T) {
+	t.Parallel()
 	w := newWard(t)
 	door := w.door()
 	w.send(course(), "AA", "active 2")
@@ -55,6 +57,7 @@ func TestAHoldOrAResumptionMayRestateItsOrder(t *testing.T) {
 }
 
 func TestAMessageThatLosesOnlyByARoughTimeIsRefused(t *testing.T) {
+	t.Parallel()
 	w := newWard(t)
 	zoneless := func(text string) string { return edit(text, "+0000", "") }
 	w.send(restating("NW", "10"), "AA", "active 2")
@@ -78,6 +81,7 @@ func TestAMessageThatLosesOnlyByARoughTimeIsRefused(t *testing.T) {
 }
 
 func TestAChangeWithNoStartKeepsItsCoursesInAnyOrder(t *testing.T) {
+	t.Parallel()
 	const fiveDays = "5^d"
 	messages := []string{
 		course("ORC-9", "20270101080000", "TQ1-6", fiveDays),
@@ -100,6 +104,7 @@ func TestAChangeWithNoStartKeepsItsCoursesInAnyOrder(t *testing.T) {
 }
 
 func TestAMessageForLaterDoesNothingNow(t *testing.T) {
+	t.Parallel()
 	const tomorrow = "202701050800"
 	w := newWard(t)
 	w.want(course(), "AA", "active")
@@ -120,6 +125,7 @@ func TestAMessageForLaterDoesNothingNow(t *testing.T) {
 }
 
 func TestAStandingOrderThatBeganLongAgoStillRuns(t *testing.T) {
+	t.Parallel()
 	for _, fields := range [][]string{{"TQ1-7", "202511010800"}, {"TQ1-7", "202601040800"}, {"TQ1-7", "202511010800", "TQ1-8", "20270110"}} {
 		w := newWard(t)
 		w.send(course(fields...), "AA", "active 2")

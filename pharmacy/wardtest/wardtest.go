@@ -63,7 +63,7 @@ func (n node) Do(_ context.Context, request *replica.Request, _ time.Duration) r
 	case request.Read == nil:
 		asked := request.Tasks.At(0)
 		receipt := c.Commit(wire.CommandOf(asked))
-		return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Created: receipt.Created, Record: c.Record(request.Tenant, asked.ID)}
+		return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Created: receipt.Created, Record: c.Record(asked.Tenant, asked.ID)}
 	case !request.Read(c.Engine, c.LastPosition()):
 		return replica.Answer{Unavailable: true}
 	case request.Scan != nil:

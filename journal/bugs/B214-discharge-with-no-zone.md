@@ -1,0 +1,11 @@
+# B214. A discharge with no zone spared recent prescriptions
+
+**Found** by an independent test of a0470668.
+
+**Showed.** West of UTC it got AA, and was stored five hours early.
+
+**Cause.** Its time was read as UTC.
+
+**Fix.** It is still made, and gets AR, which names `time_zone`. A sender whose MSH-7 is within half an hour of the replica's clock keeps UTC, and gets AA as before.
+
+**Test.** `TestADischargeWithNoZoneGetsAAOnlyFromASenderThatKeepsUTC`.
