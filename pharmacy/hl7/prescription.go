@@ -153,6 +153,7 @@ func (r *reading) readResumption() {
 	r.readOrigin()
 	named := pharmacy.Withdrawal{Hospital: o.Hospital, OrderID: o.OrderID, Origin: o.Origin, Why: whyOf(orc, "ORC-1", valueOf(orc, 1).String())}
 	named.Patients, named.PatientAliases = r.possiblePatients()
+	named.Drugs = r.possibleDrugs()
 	o.change = resend.StatusOf(named, o.OrderedAt)
 	o.change.Status.Status, o.change.Wording.Dated = pharmacy.Active, o.dated
 	if f := fieldOf(orc, 15); f.String() != "" {

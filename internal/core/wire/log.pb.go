@@ -126,6 +126,8 @@ type Entry struct {
 	TakesOver bool `protobuf:"varint,130,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
 	// A name is handed over, or its new holder has caught up. The engine has no part in it.
 	Holders *Holders `protobuf:"bytes,460,opt,name=holders,proto3" json:"holders,omitempty"`
+	// Holders that the leader has been told of, and had not applied. See replica/succession.go.
+	Heard *Holders `protobuf:"bytes,461,opt,name=heard,proto3" json:"heard,omitempty"`
 	// It comes first, and covers all that follows. See EncodeEntry.
 	Checksum      uint32 `protobuf:"fixed32,131,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,6 +328,13 @@ func (x *Entry) GetTakesOver() bool {
 func (x *Entry) GetHolders() *Holders {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *Entry) GetHeard() *Holders {
+	if x != nil {
+		return x.Heard
 	}
 	return nil
 }
@@ -2979,7 +2988,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\fdocket.proto\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\x10succession.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xde\a\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\x10succession.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x87\b\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -3009,7 +3018,8 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x12\x1e\n" +
 	"\n" +
 	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholders\x12\x1b\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholders\x12'\n" +
+	"\x05heard\x18\xcd\x03 \x01(\v2\x10.unidose.HoldersR\x05heard\x12\x1b\n" +
 	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksumJ\x04\b)\x10*J\x04\b*\x10+\"W\n" +
 	"\vFirstWindow\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
@@ -3313,49 +3323,50 @@ var file_log_proto_depIdxs = []int32{
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
 	30, // 10: unidose.Entry.holders:type_name -> unidose.Holders
-	7,  // 11: unidose.Proposal.sections:type_name -> unidose.Section
-	0,  // 12: unidose.Section.kind:type_name -> unidose.Section.Kind
-	11, // 13: unidose.Command.admit:type_name -> unidose.Admit
-	17, // 14: unidose.Command.reply:type_name -> unidose.Reply
-	18, // 15: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	19, // 16: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	21, // 17: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	22, // 18: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	24, // 19: unidose.Command.unsent:type_name -> unidose.Unsent
-	25, // 20: unidose.Command.resolve:type_name -> unidose.Resolve
-	9,  // 21: unidose.Command.act:type_name -> unidose.Act
-	31, // 22: unidose.Command.move:type_name -> unidose.MoveStep
-	32, // 23: unidose.Command.events:type_name -> unidose.Events
-	33, // 24: unidose.Command.testimony:type_name -> unidose.Testimony
-	34, // 25: unidose.Command.replay:type_name -> unidose.ReplayStep
-	35, // 26: unidose.Command.evidence:type_name -> unidose.Evidence
-	36, // 27: unidose.Command.closure:type_name -> unidose.Closure
-	12, // 28: unidose.Command.cancel:type_name -> unidose.Cancel
-	14, // 29: unidose.Command.override:type_name -> unidose.Override
-	16, // 30: unidose.Command.notice:type_name -> unidose.Notice
-	37, // 31: unidose.Command.revise:type_name -> unidose.Revise
-	5,  // 32: unidose.Act.change_settings:type_name -> unidose.Settings
-	27, // 33: unidose.Act.assign:type_name -> unidose.Instances
-	38, // 34: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	39, // 35: unidose.Act.unfence:type_name -> unidose.Fence
-	40, // 36: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	41, // 37: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	10, // 38: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	42, // 39: unidose.Act.raise:type_name -> unidose.Raise
-	31, // 40: unidose.Act.move:type_name -> unidose.MoveStep
-	34, // 41: unidose.Act.replay:type_name -> unidose.ReplayStep
-	37, // 42: unidose.Cancel.namesake:type_name -> unidose.Revise
-	43, // 43: unidose.Cancel.bar:type_name -> unidose.Bar
-	44, // 44: unidose.Withdrawn.docket:type_name -> unidose.DocketReading
-	15, // 45: unidose.Override.consents:type_name -> unidose.Consent
-	20, // 46: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	23, // 47: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
-	17, // 48: unidose.Resolve.reply:type_name -> unidose.Reply
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	30, // 11: unidose.Entry.heard:type_name -> unidose.Holders
+	7,  // 12: unidose.Proposal.sections:type_name -> unidose.Section
+	0,  // 13: unidose.Section.kind:type_name -> unidose.Section.Kind
+	11, // 14: unidose.Command.admit:type_name -> unidose.Admit
+	17, // 15: unidose.Command.reply:type_name -> unidose.Reply
+	18, // 16: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	19, // 17: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	21, // 18: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	22, // 19: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	24, // 20: unidose.Command.unsent:type_name -> unidose.Unsent
+	25, // 21: unidose.Command.resolve:type_name -> unidose.Resolve
+	9,  // 22: unidose.Command.act:type_name -> unidose.Act
+	31, // 23: unidose.Command.move:type_name -> unidose.MoveStep
+	32, // 24: unidose.Command.events:type_name -> unidose.Events
+	33, // 25: unidose.Command.testimony:type_name -> unidose.Testimony
+	34, // 26: unidose.Command.replay:type_name -> unidose.ReplayStep
+	35, // 27: unidose.Command.evidence:type_name -> unidose.Evidence
+	36, // 28: unidose.Command.closure:type_name -> unidose.Closure
+	12, // 29: unidose.Command.cancel:type_name -> unidose.Cancel
+	14, // 30: unidose.Command.override:type_name -> unidose.Override
+	16, // 31: unidose.Command.notice:type_name -> unidose.Notice
+	37, // 32: unidose.Command.revise:type_name -> unidose.Revise
+	5,  // 33: unidose.Act.change_settings:type_name -> unidose.Settings
+	27, // 34: unidose.Act.assign:type_name -> unidose.Instances
+	38, // 35: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	39, // 36: unidose.Act.unfence:type_name -> unidose.Fence
+	40, // 37: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	41, // 38: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 39: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	42, // 40: unidose.Act.raise:type_name -> unidose.Raise
+	31, // 41: unidose.Act.move:type_name -> unidose.MoveStep
+	34, // 42: unidose.Act.replay:type_name -> unidose.ReplayStep
+	37, // 43: unidose.Cancel.namesake:type_name -> unidose.Revise
+	43, // 44: unidose.Cancel.bar:type_name -> unidose.Bar
+	44, // 45: unidose.Withdrawn.docket:type_name -> unidose.DocketReading
+	15, // 46: unidose.Override.consents:type_name -> unidose.Consent
+	20, // 47: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	23, // 48: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	17, // 49: unidose.Resolve.reply:type_name -> unidose.Reply
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -566,6 +566,15 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 			return false
 		}
 	}
+	if len(this.TasksOwedUntil) != len(that.TasksOwedUntil) {
+		return false
+	}
+	for i, vx := range this.TasksOwedUntil {
+		vy := that.TasksOwedUntil[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1231,6 +1240,9 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			}
 		}
 	}
+	if this.LostFact != that.LostFact {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1634,6 +1646,23 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	}
 	if this.Machine != that.Machine {
 		return false
+	}
+	if len(this.Left) != len(that.Left) {
+		return false
+	}
+	for i, vx := range this.Left {
+		vy := that.Left[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Marker{}
+			}
+			if q == nil {
+				q = &Marker{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.LastTerm != that.LastTerm {
 		return false
@@ -2683,14 +2712,14 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OwedUntil) > 0 {
+	if len(m.TasksOwedUntil) > 0 {
 		var pksize2 int
-		for _, num := range m.OwedUntil {
+		for _, num := range m.TasksOwedUntil {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.OwedUntil {
+		for _, num := range m.TasksOwedUntil {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2700,6 +2729,28 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.OwedUntil) > 0 {
+		var pksize4 int
+		for _, num := range m.OwedUntil {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.OwedUntil {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x58
 		i--
@@ -4065,6 +4116,18 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostFact {
+		i--
+		if m.LostFact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Late) > 0 {
 		for iNdEx := len(m.Late) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Late[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5123,6 +5186,20 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.Left) > 0 {
+		for iNdEx := len(m.Left) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Left[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1c
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Machine != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
@@ -5855,6 +5932,13 @@ func (m *ParkedQueue) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.TasksOwedUntil) > 0 {
+		l = 0
+		for _, e := range m.TasksOwedUntil {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6422,6 +6506,9 @@ func (m *NameEntry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LostFact {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6884,6 +6971,12 @@ func (m *LogHead) SizeVT() (n int) {
 	}
 	if m.Machine != 0 {
 		n += 10
+	}
+	if len(m.Left) > 0 {
+		for _, e := range m.Left {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LastTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
@@ -10092,6 +10185,82 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedUntil", wireType)
+			}
+		case 1411:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.TasksOwedUntil = append(m.TasksOwedUntil, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TasksOwedUntil) == 0 {
+					m.TasksOwedUntil = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TasksOwedUntil = append(m.TasksOwedUntil, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TasksOwedUntil", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -13784,6 +13953,26 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostFact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16805,6 +16994,40 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 462:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Left", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Left = append(m.Left, &Marker{})
+			if err := m.Left[len(m.Left)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastTerm", wireType)
@@ -19234,6 +19457,26 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostFact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

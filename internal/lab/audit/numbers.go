@@ -31,7 +31,7 @@ func (h *hospital) fits(m *order, patient, drug string) certainty {
 	if !sameDrug(m.fields.Drug, drug) {
 		return no
 	}
-	return h.kinOfOrder(m, false)[patient]
+	return h.kinOfOrder(m)[patient]
 }
 
 func (h *hospital) fitsOrder(m, o *order) certainty {
