@@ -52,8 +52,9 @@ func (s *cell) forwarded(t *testing.T, from <-chan pushed, count int, flags ...s
 
 func (s *cell) forwardedToFHIR(t *testing.T, count int) map[string][]byte {
 	events := make(chan pushed, 100)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if text, err := io.ReadAll(r.Body); err == nil {
+			w.Header().Set("Location", r.URL.Path+"/_history/1")
 			events <- pushed{path.Base(r.URL.Path), text}
 		}
 	}))
