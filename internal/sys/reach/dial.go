@@ -36,17 +36,16 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	conn, winner, err := race(ctx, len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
+	conn, losers, err := race(ctx, len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
 		return d.connect(ctx, network, net.JoinHostPort(addresses[i].String(), port))
 	})
-	if err == nil {
-		name.passOver(addresses[:winner])
-	}
+	name.passOver(addresses[:losers])
 	return conn, err
 }
 
 // race begins each attempt once the one before has failed or had its head start. If all fail, it returns the first failure.
-func race(ctx context.Context, count int, attempt func(context.Context, int) (net.Conn, error)) (_ net.Conn, winner int, failure error) {
+// The losers are those before the winner, or with none, those that were begun while there was time. The next dial then begins with the rest.
+func race(ctx context.Context, count int, attempt func(context.Context, int) (net.Conn, error)) (_ net.Conn, losers int, failure error) {
 	type result struct {
 		conn  net.Conn
 		index int
@@ -59,7 +58,9 @@ func race(ctx context.Context, count int, attempt func(context.Context, int) (ne
 	for begun, failed := 0, 0; failed < count; {
 		var next <-chan time.Time
 		if index := begun; index < count {
-			begun, next = begun+1, time.After(headStart)
+			if begun, next = begun+1, time.After(headStart); ctx.Err() == nil {
+				losers = begun
+			}
 			go func() {
 				conn, err := attempt(ctx, index)
 				select {
@@ -80,5 +81,5 @@ func race(ctx context.Context, count int, attempt func(context.Context, int) (ne
 		case <-next:
 		}
 	}
-	return nil, 0, failure
+	return nil, losers, failure
 }

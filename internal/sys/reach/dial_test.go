@@ -3,9 +3,11 @@ package reach
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -46,6 +48,8 @@ func (s *server) LookupNetIP(ctx context.Context, _, _ string) (found []netip.Ad
 
 const old, repointed, silent, refusing = "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4"
 
+const silentNet = "2001:db8:dead::"
+
 type fakeConn struct {
 	net.Conn
 	to string
@@ -62,11 +66,11 @@ func play(t *testing.T, script func(*network)) {
 		n := &network{T: t}
 		n.lookUp = (&hedge{first: &n.first, others: func() []resolver { return []resolver{&n.second} }}).lookUp
 		n.connect = func(ctx context.Context, _, address string) (net.Conn, error) {
-			switch host, _, _ := net.SplitHostPort(address); host {
-			case silent:
+			switch host, _, _ := net.SplitHostPort(address); {
+			case ctx.Err() != nil, host == silent, strings.HasPrefix(host, silentNet):
 				<-ctx.Done()
 				return nil, ctx.Err()
-			case refusing:
+			case host == refusing:
 				return nil, syscall.ECONNREFUSED
 			default:
 				return fakeConn{to: host}, nil
@@ -151,4 +155,21 @@ func TestEachResolverAsksAnotherServer(t *testing.T) {
 	if !slices.Equal(asked, servers) {
 		t.Errorf("they asked %v", asked)
 	}
+}
+
+func TestManySilentAddressesDoNotHideAGoodOne(t *testing.T) {
+	var silents []string
+	for i := range 12 {
+		silents = append(silents, fmt.Sprint(silentNet, i+1))
+	}
+	play(t, func(n *network) {
+		n.first.set(0, nil, append(silents, old)...)
+		n.expect(old, headStart)
+	})
+	play(t, func(n *network) {
+		const good = "2001:db8::1"
+		n.first.set(0, nil, append(silents, good)...)
+		_ = n.expect("", 2*time.Second)
+		n.expect(good, 4*headStart)
+	})
 }

@@ -98,9 +98,19 @@ func (n *name) known() []netip.Addr {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	maps.DeleteFunc(n.shunned, func(_ netip.Addr, since time.Time) bool { return time.Since(since) > shunTime })
-	known := slices.Clone(n.last)
+	known := interleaved(n.last)
 	slices.SortStableFunc(known, func(a, b netip.Addr) int { return n.shunned[a].Compare(n.shunned[b]) })
 	return known
+}
+
+// interleaved alternates IPv6 and IPv4, as RFC 8305 says to, since a route that drops packets silences a whole family.
+func interleaved(addresses []netip.Addr) []netip.Addr {
+	turns, counts := map[netip.Addr]int{}, map[bool]int{}
+	for _, address := range addresses {
+		is4 := address.Unmap().Is4()
+		turns[address], counts[is4] = counts[is4], counts[is4]+1
+	}
+	return slices.SortedStableFunc(slices.Values(addresses), func(a, b netip.Addr) int { return turns[a] - turns[b] })
 }
 
 // passOver spares each of a set of sockets the head start of a silent address.
