@@ -27,7 +27,6 @@ const minPoll, maxPoll = 20 * time.Millisecond, 500 * time.Millisecond
 
 var (
 	errCancelled = errors.New("its task was cancelled, so it must be settled")
-	errDisproved = errors.New("its task has failed, but has an incident: see that service's incidents")
 	errNoRecord  = errors.New("its task has taken effect, but has no record: see that service's incidents")
 )
 
@@ -62,7 +61,7 @@ func (c *Callee) perform(ctx context.Context, call string, request []byte) ([]by
 		// A service that has forgotten the task takes its cancellation, and then fails its resend. Only a quiz can tell.
 		return nil, errCancelled
 	}
-	return replyOf(record)
+	return c.replyOf(ctx, tenant, id, record)
 }
 
 // Refusal is the error for a call that the service did not admit.
@@ -99,23 +98,12 @@ func (c *Callee) settle(ctx context.Context, call string) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		} else if record.State.Final() {
-			return replyOf(record)
+			return c.replyOf(ctx, tenant, id, record)
 		}
 		if err := sleep.OrCause(ctx, wait); err != nil {
 			return nil, fmt.Errorf("its task, %s, has not ended: %w", id, err)
 		}
 	}
-}
-
-// replyOf takes a final record.
-func replyOf(record onceclient.Record) ([]byte, error) {
-	switch {
-	case record.State != onceclient.Failed:
-		return record.JSON, nil
-	case record.Incidents > 0:
-		return nil, errDisproved
-	}
-	return nil, fmt.Errorf("its task failed as %s, so %w", record.Reason, app.ErrNotPerformed)
 }
 
 // name is the deployment's id. A restore keeps that, and is found out by remembers.

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/callid"
@@ -21,22 +24,21 @@ import (
 const (
 	// A function has this many times a call's time before its context ends. A late reply still clears its doubt.
 	functionCalls = 10
-	// runningPerSocket leaves room beside the window for questions, and for functions that are late.
+	// runningPerSocket leaves room beside the window for functions that are late.
 	runningPerSocket = 4
 	// checkGap keeps a system that gives many errors from being opened for each.
 	checkGap = time.Second
 )
 
-var errAllBusy = errors.New("too many of the system's functions have yet to return")
-
 // functions is a connection through the application's own code, or that of package callee. Each vote gets a goroutine.
 type functions struct {
 	*Connector
 	system *app.System
-	// running has a place for each function that has not returned.
-	running  chan struct{}
-	sent     sync.WaitGroup
-	received chan received
+	// Calls in doubt are asked about again and again, so questions have places of their own, and one at a time for each call.
+	calls, questions *places
+	settling         singleflight.Group
+	sent             sync.WaitGroup
+	received         chan received
 	// checking is set while checkReach runs, and for good once the connection is worn.
 	checking atomic.Bool
 
@@ -68,7 +70,8 @@ func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
 		system.Close()
 		return nil, err
 	}
-	f := &functions{Connector: c, system: system, running: make(chan struct{}, runningPerSocket*c.System.Sockets), received: make(chan received)}
+	room := runningPerSocket * c.System.Sockets
+	f := &functions{Connector: c, system: system, calls: newPlaces(room), questions: newPlaces(room), received: make(chan received)}
 	f.closed, f.close = context.WithCancel(context.Background())
 	context.AfterFunc(f.closed, func() {
 		f.sent.Wait()
@@ -127,35 +130,39 @@ func (f *functions) checkReach() {
 }
 
 func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {
-	select {
-	case f.running <- struct{}{}:
-		defer func() { <-f.running }()
-	default:
-		return nil, refused(vote, errAllBusy, 0)
-	}
 	ctx, cancel := context.WithTimeout(f.closed, functionCalls*f.CallTime)
 	defer cancel()
 	var reply []byte
 	call := strings.Clone(vote.Call)
 	switch tenant, sinceMS, ofMemory := callid.ParseMemoryQuiz(call); {
 	case ofMemory:
-		reply, err = f.testMemory(ctx, tenant, time.UnixMilli(sinceMS))
+		reply, err = f.questions.run(tenant, func() ([]byte, error) { return f.testMemory(ctx, tenant, time.UnixMilli(sinceMS)) })
 	case callid.IsStore(call):
-		reply, err = f.nameStore(ctx)
+		reply, err = f.questions.run("", func() ([]byte, error) { return f.nameStore(ctx) })
 	case vote.IsQuestion():
-		reply, err = f.system.Settle(ctx, call)
+		reply, err = f.settle(ctx, call)
 	default:
-		reply, err = f.system.Perform(ctx, call, vote.Request)
+		reply, err = f.calls.run(callid.Tenant(call), func() ([]byte, error) { return f.system.Perform(ctx, call, vote.Request) })
 	}
 	switch {
 	case err == nil:
 		return newReply(vote.Call, reply)
+	case err == errAllBusy:
+		return nil, refused(vote, err, 0)
 	case !errors.Is(err, app.ErrNotPerformed):
 		return nil, noReply(vote, err, 0)
 	case vote.IsQuestion():
 		return &wire.Reply{Call: vote.Call}, nil
 	}
 	return nil, refused(vote, err, 0)
+}
+
+// settle gives a repeated question the answer of the one that is under way.
+func (f *functions) settle(ctx context.Context, call string) ([]byte, error) {
+	reply, err, _ := f.settling.Do(call, func() (any, error) {
+		return f.questions.run(callid.Tenant(call), func() ([]byte, error) { return f.system.Settle(ctx, call) })
+	})
+	return bytes.Clone(reply.([]byte)), err
 }
 
 // nameStore may be asked of a system that no longer has the ability, as the quiz of an old doubt.

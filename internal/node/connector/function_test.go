@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -131,4 +132,40 @@ func TestOnlyCodeThatHasStoreCanDeclareItAndIsAskedForItsName(t *testing.T) {
 	defer connection.Close()
 	connection.Send([]*batch.Vote{{Call: "store:x"}})
 	wantReceived(t, connection, `store:x {"ref":"first"}`)
+}
+
+// A halfDead system never answers for the tenant "dead".
+type halfDead struct{ scripted }
+
+func (s halfDead) Perform(ctx context.Context, attempt once.Attempt, _ json.RawMessage) (any, error) {
+	return s.Settle(ctx, attempt)
+}
+
+func (halfDead) Settle(ctx context.Context, attempt once.Attempt) (any, error) {
+	if strings.Contains(attempt.ID, ":dead:") {
+		<-ctx.Done()
+	}
+	return struct{}{}, ctx.Err()
+}
+
+func TestOneTenantsStuckFunctionsLeaveRoomForAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, err := openScripted(t, halfDead{scripted{new(false)}})
+		must(t, err)
+		defer connection.Close()
+		for i := range 20 {
+			stuck := fmt.Sprintf("a:%d:dead:o%d:stock:1", i, i)
+			connection.Send([]*batch.Vote{callVote(stuck), {Call: stuck}, {Call: stuck}})
+		}
+		synctest.Wait()
+		const well = "a:99:well:o1:stock:1"
+		connection.Send([]*batch.Vote{callVote(well), {Call: well}})
+		for replies, began := 0, time.Now(); replies < 2; {
+			if reply, _ := connection.Receive(); reply.GetCall() == well {
+				replies++
+			} else if time.Since(began) > 0 {
+				t.Fatal("the well tenant's functions were turned away")
+			}
+		}
+	})
 }
