@@ -102,6 +102,10 @@ func readObservations(message er7.Message) (object []byte, flaw error) {
 			object = appendMember(object, key+alternatesSuffix, list)
 		}
 	}
+	if reported := errorsIn(message); reported != nil {
+		list, _ := json.Marshal(reported) // Text can't fail.
+		object = appendMember(object, errorsName, list)
+	}
 	if isContinued(message) || slices.ContainsFunc(message.All("OBX"), isNotFinal) {
 		object, flaw = appendMember(object, wire.NotFinal, []byte("true")), cmp.Or(flaw, errNotFinal)
 	}

@@ -1,6 +1,7 @@
 package zcall
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -17,6 +18,24 @@ func Parse(frame []byte) (er7.Message, error) { return er7.Parse(continuation.Re
 // isContinued reports whether the rest of a message is in another.
 func isContinued(message er7.Message) bool {
 	return len(message.All("ADD"))+len(message.All("DSC")) > 0
+}
+
+// errorsName names the member that has an ACK's errors. The application then screens them as it does any other protocol's.
+const errorsName = "errors"
+
+// errorsIn words each ERR but a warning, a notice and one that says "accepted". Before version 2.5 an ERR has no severity, and its code is in ERR-1.
+func errorsIn(message er7.Message) (reported []string) {
+	for _, err := range message.All("ERR") {
+		severity, code := Code(err, 4), cmp.Or(Code(err, 3), strings.TrimSpace(err.Component(1, 4)))
+		words := strings.Fields(strings.Join([]string{err.Whole(1), err.Whole(3), severity, err.Whole(5), err.Whole(7), err.Whole(8)}, " "))
+		switch {
+		case severity == "W", severity == "I", len(words) == 0:
+		case severity == "" && code == "0":
+		default:
+			reported = append(reported, strings.Join(words, " "))
+		}
+	}
+	return reported
 }
 
 // Code returns a field that is a code or an id, without the blanks that may pad it.

@@ -107,7 +107,7 @@ func (q Question) DecodeAnswer(ack er7.Message) (reply []byte, err error) {
 			return reply, fmt.Errorf("%w, but %w", ErrUnreadable, err)
 		}
 		return reply, nil
-	case Code(calls[0], 2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX")) == 0:
+	case Code(calls[0], 2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX"))+len(errorsIn(ack)) == 0:
 		return nil, nil
 	}
 	return nil, errors.New("ZCL-2 is neither PERFORMED nor a settle's VOID")

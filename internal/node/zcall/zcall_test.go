@@ -127,3 +127,19 @@ func TestACallNamesItsCharacterSetOnlyIfItNeedsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnERRIsPartOfTheReplyAndSpoilsAVoid(t *testing.T) {
+	for err, want := range map[string]string{
+		"ERR|||207^internal|E||||not charged": `,"errors":["207^internal E not charged"]`, "ERR||||F": `,"errors":["F"]`, "ERR|^^^207": `,"errors":["^^^207"]`,
+		"ERR|||207|W": "", "ERR|||0|I": "", "ERR|||0^accepted": "", "ERR|^^^0": "", "ERR|": "",
+	} {
+		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\r" + err + "\rZCL|c|PERFORMED\rOBX|1|ST|ref||r"))
+		if got, _ := (Question{Call: "c"}).DecodeAnswer(ack); string(got) != `{"ref":"r"`+want+"}" {
+			t.Errorf("with %s the reply is %s", err, got)
+		}
+		ack, _ = er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\r" + err + "\rZCL|c|VOID"))
+		if _, flaw := (Question{Call: "c"}).DecodeAnswer(ack); (flaw == nil) != (want == "") {
+			t.Errorf("with %s a void meets %v", err, flaw)
+		}
+	}
+}
