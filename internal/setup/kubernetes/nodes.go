@@ -15,6 +15,10 @@ import (
 // smallVolumeGiB is for a shim or a stand-in.
 const smallVolumeGiB = 10
 
+// shimGraceSeconds lets a shim wait for the replies that it is owed, as its systemd unit does. It stops by itself within 5 s
+// of its longest timing.call, which is an hour at most and may be raised while the pod runs.
+const shimGraceSeconds = 61 * 60
+
 // A listener is one of a node's ports. Its name is the same at every node of that kind, and its number is not.
 type listener struct{ name, address string }
 
@@ -76,6 +80,7 @@ func (c *Cluster) nodeObjects(node config.Node, files Files) ([]object, error) {
 	case config.RoleShim:
 		p.labels["shim-of"] = systemLabel(node.System)
 		p.spec["nodeSelector"] = object{zoneLabel: c.zoneOfShim(node)}
+		p.spec["terminationGracePeriodSeconds"] = shimGraceSeconds
 		if len(listeners) > 0 {
 			addProbes(p, "monitor", "HTTP")
 		}

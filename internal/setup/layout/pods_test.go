@@ -29,6 +29,7 @@ type manifest struct {
 		Template struct {
 			Spec struct {
 				NodeSelector map[string]any `yaml:"nodeSelector"`
+				Grace        int            `yaml:"terminationGracePeriodSeconds"`
 				Containers   []struct {
 					Command []string
 					Mounts  []struct {
@@ -169,6 +170,9 @@ func TestPodsAreSpreadOverTheZonesAndANewCellIsToo(t *testing.T) {
 		}
 	}
 	for _, system := range d.Systems {
+		if grace := nodes["unidose-"+system.Shims[0].Name].Spec.Template.Spec.Grace; grace < 3605 {
+			t.Errorf("a shim of %s is killed after %d s, though a call may take an hour", system.Name, grace)
+		}
 		if zoneOf(system.Shims[0].Name) == zoneOf(system.Shims[1].Name) {
 			t.Errorf("the shims of %s share a zone", system.Name)
 		}
