@@ -1,6 +1,8 @@
 package once
 
 import (
+	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -16,6 +18,7 @@ func (c *Call[Q, A]) shape() app.CallShape {
 		for _, field := range fieldsOf(request) {
 			if field.marksFact {
 				shape.FactMarks = append(shape.FactMarks, field.name)
+				markFieldsThatAFactLacks[Q](shape.Request, field.name)
 			}
 			if !slices.ContainsFunc(shape.Request, func(f app.Field) bool { return f.Name == field.name }) {
 				shape.Request = append(shape.Request, app.Field{Name: field.name, Type: field.kind, Required: !field.optional && !isA[jsonAppender](new(Q))})
@@ -28,9 +31,26 @@ func (c *Call[Q, A]) shape() app.CallShape {
 	return shape
 }
 
-// writtenFields returns what an empty request writes, if it writes its own JSON.
-func writtenFields(empty any) (fields []app.Field) {
-	appender, writes := empty.(jsonAppender)
+// markFieldsThatAFactLacks tries a request that writes its own JSON with only that mark of a fact.
+func markFieldsThatAFactLacks[Q any](fields []app.Field, mark string) {
+	fact := new(Q)
+	if !isA[jsonAppender](fact) {
+		return
+	}
+	for _, sample := range []string{`"1"`, `1`, `true`} {
+		if json.Unmarshal(fmt.Appendf(nil, `{%q:%s}`, mark, sample), fact) == nil {
+			break
+		}
+	}
+	written := writtenFields(fact)
+	for i, field := range fields {
+		fields[i].NotInFacts = field.NotInFacts || !slices.ContainsFunc(written, func(f app.Field) bool { return f.Name == field.Name })
+	}
+}
+
+// writtenFields returns what a request writes, if it writes its own JSON.
+func writtenFields(request any) (fields []app.Field) {
+	appender, writes := request.(jsonAppender)
 	if !writes {
 		return nil
 	}

@@ -15,4 +15,6 @@ type Field struct {
 	Type reflect.Type
 	// Required is false in a reply that reads its own JSON, since that can't be told.
 	Required bool
+	// NotInFacts is set for a field that only the request of a fact lacks.
+	NotInFacts bool
 }

@@ -62,6 +62,8 @@ func TestABadMappingIsRefusedByItsLine(t *testing.T) {
 		{`method = "POST"`, ``, "line 4: call.cabinet.method: is missing"},
 		{`not_performed`, `not_preformed`, "line 8: call.cabinet.not_preformed: is not one of"},
 		{`{drug}`, `{durg}`, "line 7: call.cabinet.body.ndc: {durg} is not one of {call}, {hospital}"},
+		{`"{by}"`, `"user:{by}"`, "line 7: call.cabinet.body.takenBy: some requests have no {by}"},
+		{`?reference={call}`, `?reference={call}&rx={prescription}`, "line 16: call.cabinet.lookup.path: some requests have no {prescription}"},
 		{`{drug}`, `{drug`, "line 7: call.cabinet.body.ndc: has a lone {"},
 		{`"/stations`, `"https://vendor.example/stations`, "line 6: call.cabinet.path: must begin with one /"},
 		{`429]`, `502]`, "line 8: call.cabinet.not_performed: 502 can't be listed"},
@@ -254,9 +256,28 @@ func TestAnErrorMakesAReplyThatSaysNoAndAWarningOneThatSaysYes(t *testing.T) {
 	}
 }
 
-func TestAnOptionalFieldInAPathIsWarnedOf(t *testing.T) {
-	warnings, err := check(t, ledger, ledgerMapping("POST", "/KIND/{call}/{tenant}?memo={memo}", "/{call}", "done"), config.System{Name: "ledger"})
-	if err != nil || len(warnings) != 2 || !strings.Contains(warnings[0], "has the optional {memo}") {
-		t.Errorf("got %q, %v", warnings, err)
+func TestAnOptionalFieldInAPathIsRefused(t *testing.T) {
+	_, err := check(t, ledger, ledgerMapping("POST", "/KIND/{call}/{tenant}?memo={memo}", "/{call}", "done"), config.System{Name: "ledger"})
+	if err == nil || !strings.Contains(err.Error(), "some requests have no {memo}") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFieldThatFactsLackIsNeededOnlyByAMappingThatSendsThem(t *testing.T) {
+	for body, isRefused := range map[string]bool{`kind = "{kind}"`: true, `drug = "{drug}"`: false} {
+		file := filepath.Join(t.TempDir(), "register.toml")
+		text := `unshared = true
+[call.register]
+method = "POST"
+path = "/ledger?onHand={remaining}"
+body = {` + body + `}
+reply = [{status = [201], fields = {ref = "/id", entry = "/entry"}}]`
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := mapping.Load(pharmacy.Definition, &config.System{Name: "register", Mapping: file})
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "line 4: call.register.path: some requests have no {remaining}") {
+			t.Errorf("with %s: %v", body, err)
+		}
 	}
 }

@@ -24,6 +24,7 @@ type callReader struct {
 	shape app.CallShape
 	// named has the fields that the templates so far have named.
 	named []string
+	needs []need
 }
 
 func (r *reader) readCall(table setting, index int) {
@@ -32,15 +33,17 @@ func (r *reader) readCall(table setting, index int) {
 	table.only("method", "path", "body", "not_performed", "reply", "lookup")
 	for key, header := range r.top.get("headers").members() {
 		c.checkNames(header, r.headers[http.CanonicalHeaderKey(key)])
+		c.noteNeeds(header, r.headers[http.CanonicalHeaderKey(key)])
 	}
 	table.get("method").text()
 	call := c.readRequest(table)
 	call.unsentMarks = c.unnamed(c.shape.FactMarks)
 	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
-	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
+	warnings := c.whatARestoreLacks(table)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
+	c.checkNeeds(call)
 	r.everyCall[name], r.everyLookup[name] = call, lookup
 	if callid.System(name) != r.system {
 		return
@@ -109,7 +112,9 @@ func tree(s setting, replace func(setting, string) any) any {
 
 func (c *callReader) template(s setting, text string) template {
 	t := readTemplate(s, text)
-	c.checkNames(s, t)
+	if c.checkNames(s, t); !t.isLoneField() {
+		c.noteNeeds(s, t)
+	}
 	return t
 }
 

@@ -109,15 +109,29 @@ func (c *callReader) unnamed(fields []string) []string {
 	return slices.DeleteFunc(slices.Clone(fields), func(name string) bool { return slices.Contains(c.named, name) })
 }
 
-// whatMayBeMissing warns of each optional field without which the call can't be worded.
-func (c *callReader) whatMayBeMissing(table setting, call *exchange) (warnings []string) {
-	needed := slices.AppendSeq(c.fieldsInHeaders(), call.path.fields())
-	for _, field := range c.shape.Request {
-		if !field.Required && slices.Contains(needed, field.Name) {
-			warnings = append(warnings, table.say("has the optional {%s} in its path or a header, so a call that lacks it can't be sent", field.Name))
-		}
+// A need is a field without which a setting's text can't be worded. Only a member of a body or a reply that is one field alone can be left out.
+type need struct {
+	setting
+	field string
+}
+
+func (c *callReader) noteNeeds(s setting, t template) {
+	for name := range t.fields() {
+		c.needs = append(c.needs, need{s, name})
 	}
-	return warnings
+}
+
+// checkNeeds refuses a mapping that can't word each request that it will be given. It is given no fact's if it lacks the mark of one.
+func (c *callReader) checkNeeds(call *exchange) {
+	for _, n := range c.needs {
+		i := slices.IndexFunc(c.shape.Request, func(field app.Field) bool { return field.Name == n.field })
+		if i < 0 {
+			continue
+		}
+		field := c.shape.Request[i]
+		isInAll := field.Required && (!field.NotInFacts || len(call.unsentMarks) > 0)
+		n.require(isInAll, `some requests have no {%s}, so this could not be worded: send it as a member of the body by itself, as in x = "{%[1]s}"`, n.field)
+	}
 }
 
 func (r *reader) fieldsInHeaders() (fields []string) {

@@ -39,6 +39,8 @@ func readTemplate(s setting, text string) template {
 	return t
 }
 
+func (t template) isLoneField() bool { return len(t) == 3 && t[0]+t[2] == "" }
+
 func (t template) fields() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for i := 1; i < len(t) && yield(t[i]); i += 2 {
@@ -145,7 +147,7 @@ func (s scope) fill(tree any) (any, error) {
 	case pointer:
 		return raw(tree.find(s.response))
 	case template:
-		if len(tree) == 3 && tree[0]+tree[2] == "" {
+		if tree.isLoneField() {
 			return raw(s.field(tree[1]))
 		}
 		return s.text(tree, verbatim)
