@@ -9,3 +9,5 @@
 **Not tried.** `unfence` could name that token too. Every restore with a kept `token` would then need `--tokens-checked`, including those that pass today with no such step.
 
 **Closed.** A revocation is now [noted at the backups' place](../horizon.md#a-kept-token-that-was-revoked). `TestAKeptCopyOfTheFoldersTokenIsPutBackOnlyIfItWasNotRevoked` holds it.
+
+**Reopened** by an independent test of a0470668. If the place was away, `token revoke` only warned, and exited with 0. It now fails until the note is stored, and leaves one even if `tokens.toml` can't be written. The same test shows it. A folder knows only the places to which it has itself taken a backup.

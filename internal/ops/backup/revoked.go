@@ -18,11 +18,18 @@ import (
 // revokedName tells nothing of the token whose secret has that digest.
 func revokedName(digest []byte) string { return fmt.Sprintf("revoked.%x", sha256.Sum256(digest)) }
 
+// HasPlaces reports whether a backup has been taken from the deployment's folder.
+func HasPlaces(dir string) bool {
+	notes, _ := os.ReadDir(notesDir(dir))
+	return len(notes) > 0
+}
+
 // NoteRevoked tells each place to which the cell has been backed up from the deployment's folder.
 func NoteRevoked(ctx context.Context, dir, cell string, digest []byte) (failed error) {
 	notes, _ := os.ReadDir(notesDir(dir)) // A folder that has taken no backup has none.
 	for _, note := range notes {
-		text, err := os.ReadFile(filepath.Join(notesDir(dir), note.Name()))
+		path := filepath.Join(notesDir(dir), note.Name())
+		text, err := os.ReadFile(path)
 		place := Place{Dir: dir, URL: strings.TrimSpace(string(text))}
 		if err == nil && !place.hasHad(cell) {
 			continue
@@ -34,7 +41,9 @@ func NoteRevoked(ctx context.Context, dir, cell string, digest []byte) (failed e
 		if err == nil {
 			err = bucket.Existing(in).Put(ctx, cell+"/"+revokedName(digest), nil)
 		}
-		failed = errors.Join(failed, err)
+		if err != nil {
+			failed = errors.Join(failed, fmt.Errorf("%w (if that place is gone for good, delete %s)", err, path))
+		}
 	}
 	return failed
 }

@@ -234,15 +234,15 @@ func (p *Program) newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "revoke DIR NAME",
 		Short:   "End a token or a client certificate for good",
-		Long:    "Revoke exits with 1 if some cell may still accept the token. It is safe to repeat.",
+		Long:    "Revoke exits with 1 if some cell may still accept the token, or if a restore could bring it back. It is safe to repeat.",
 		Example: "  {name} token revoke run app-{tenant-id}",
 		Args:    cobra.ExactArgs(2),
 	}
 	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
 		name := command.Flags().Arg(1)
 		err := p.mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(name))
-		if untold := tellBackups(ctx, stores.Deployment, name); untold != nil {
-			command.PrintErrln("The backups' place could not be told, so take a backup now. Until then a restore could bring the token back:", untold)
+		if untold := tellBackups(ctx, stores.Deployment, name, err == nil); untold != nil {
+			err = errors.Join(err, fmt.Errorf("the backups' place could not be told, so a restore could bring the token back. Mend that, and run this again: %w", untold))
 		}
 		return err
 	})

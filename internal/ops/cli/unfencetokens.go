@@ -75,10 +75,13 @@ func revokeReplacedKeys(ctx context.Context, stores operator.TokenStores, cell *
 	return nil
 }
 
-// tellBackups notes at their places that the token is revoked, if the deployment's folder now says so.
-func tellBackups(ctx context.Context, d *config.Deployment, name string) error {
+// tellBackups notes at their places that the token is revoked, if the cells or the deployment's folder now say so.
+func tellBackups(ctx context.Context, d *config.Deployment, name string, cellsKnow bool) error {
+	if !backup.HasPlaces(d.Dir) {
+		return nil
+	}
 	tokens, err := access.List(d.App, d.Dir)
-	i := slices.IndexFunc(tokens.GetTokens(), func(token *wire.Token) bool { return token.Name == name && token.Revoked != nil })
+	i := slices.IndexFunc(tokens.GetTokens(), func(token *wire.Token) bool { return token.Name == name && (cellsKnow || token.Revoked != nil) })
 	if i < 0 {
 		return err
 	}
