@@ -19,6 +19,8 @@ type Words struct {
 	// Amended names the member of an incident which says that [App.Amend] added to a
 	// history. The default is "amended".
 	Amended string
+	// Fact names the wildcard that has a fact's id in a route of the application's, so that the trail has its refusals. The default is "fact".
+	Fact string
 }
 
 // FieldError refuses a request for one of its fields. Its Problem must not quote the value.
@@ -51,7 +53,7 @@ func (a *App[R]) Definition() *app.Definition {
 func (a *App[R]) define(words app.Words, rules *rules[R]) *app.Definition {
 	return &app.Definition{
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, app.CallsDeferred),
-		Parse: a.parser(words), Same: rules.same, Show: a.shower(), Subject: a.subject, Event: a.eventKinds(), Overridable: a.Overridable,
+		Parse: a.parser(words), Same: rules.same, Show: a.shower(), Subject: a.subject, Event: a.eventKinds(), FactWord: cmp.Or(a.Words.Fact, "fact"), Overridable: a.Overridable,
 		Dockets: a.docketNames(), Doors: rules.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
 		Standins: a.standins(), Openers: a.openers(), Recovery: a.recovery(), Shape: a.shapeOf, Screen: a.screen, Config: a.Config.definition(),
 	}

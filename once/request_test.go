@@ -103,6 +103,20 @@ func TestARequestsFieldCannotBeNamedLikeOneOfItsRecords(t *testing.T) {
 	}](t)
 }
 
+func TestARequestsFieldCannotBeNamedLikeOneOfItsEvents(t *testing.T) {
+	type request struct{ Kind string }
+	application := once.App[request]{Name: "test", Run: func(*once.Task, request) error { return nil }}
+	withEvents := application
+	application.Definition()
+	defer func() {
+		if text, _ := recover().(string); !strings.Contains(text, "its event has one") {
+			t.Errorf("it was met with %q", text)
+		}
+	}()
+	withEvents.Event = func(_ request, state string) string { return state }
+	withEvents.Definition()
+}
+
 func wantClash[R any](t *testing.T) {
 	defer func() {
 		if text, _ := recover().(string); !strings.Contains(text, "its record has one") {

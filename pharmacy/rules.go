@@ -20,7 +20,7 @@ const (
 // order a task.
 var App = &once.App[order]{
 	Name:  "unidose",
-	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
+	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose", Fact: "movement"},
 	Calls: []once.AnyCall{formulary, cabinet, billing, register},
 	Plan:  plan,
 	Run:   dispense,

@@ -28,7 +28,7 @@ func routePatients(service pharmacy.Service) {
 		}
 		l.AsOf, l.Why = body.AsOf, body.Why
 		shown, err := service.Link(r.Context(), grant, l, once.PreferredWait(r))
-		return answerWith(shown, err == nil && shown.Unsettled), err
+		return answerWith(service.LinkageFor(grant, l, shown), err == nil && shown.Unsettled), err
 	})
 	service.Receive("DELETE"+link, func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
 		var body struct {
@@ -43,7 +43,7 @@ func routePatients(service pharmacy.Service) {
 		// A query reads the plus of a zone's offset as a space, unless its sender has escaped it.
 		l.AsOf, l.Why = strings.ReplaceAll(r.URL.Query().Get("as_of"), " ", "+"), body.Why
 		shown, err := service.Unlink(r.Context(), grant, l, once.PreferredWait(r))
-		return answerWith(shown, err == nil && shown.Unsettled), err
+		return answerWith(service.LinkageFor(grant, l, shown), err == nil && shown.Unsettled), err
 	}, "as_of")
 	service.Route("GET"+discharge, func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Discharged(r.Context(), grant, dischargeIn(r))

@@ -23,7 +23,7 @@ func routePrescriptions(service pharmacy.Service) {
 			return nil, err
 		}
 		p.Unsettled = p.Unsettled || p.Lagging
-		return answerWith(p, p.Unsettled), nil
+		return answerWith(service.PrescriptionFor(grant, change, p), p.Unsettled), nil
 	}
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}", get)
 	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}/status", get)

@@ -62,7 +62,7 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 		return withdrawal.ifUnknown
 	case err != nil:
 		return err
-	case cancellation.Prescription != nil:
+	case cancellation.Prescription != nil && d.service.MayRead(grant, withdrawal.Hospital) == nil:
 		return d.answerWith(w, cancellation.Prescription)
 	}
 	status, resource := http.StatusOK, map[string]json.RawMessage{}
@@ -72,6 +72,8 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	switch {
 	case !cancellation.Settled:
 		status, resource["status"] = http.StatusAccepted, json.RawMessage(`"active"`)
+	case cancellation.Prescription != nil:
+		resource["status"], _ = json.Marshal(statusOfPrescription(cancellation.Prescription))
 	case cancellation.Unknown:
 		why := concept(reasonSystem, "no_order")
 		why.Text = new(pharmacy.NoOrder)

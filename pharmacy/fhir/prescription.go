@@ -44,7 +44,7 @@ func (d *door) prescribe(w http.ResponseWriter, r *http.Request, grant once.Gran
 		return err
 	}
 	w.Header().Set("Location", baseURL(r)+"/MedicationRequest/"+resourceID(p.ID))
-	return d.answerWith(w, p)
+	return d.answerWith(w, d.service.PrescriptionFor(grant, change, p))
 }
 
 func (d *door) answerWith(w http.ResponseWriter, p *pharmacy.Prescription) error {

@@ -52,6 +52,8 @@ type Definition struct {
 
 	// Event returns the kind of the event of a task in that state, or "" to show none. It is nil if the application has no events.
 	Event func(request []byte, state string) string
+	// FactWord is the Fact of once.Words.
+	FactWord string
 
 	// Dockets has the names of the tables that clients revise.
 	Dockets []string

@@ -26,9 +26,10 @@ func Amendments(rules Rules, incident *wire.Incident) (Program, []Change) {
 	return program, program.Amend(call, incident.Believed, incident.Truth)
 }
 
-// amend makes the histories hold, once, what the incident proves. Tasks that have
-// already read them, but can still stop, then read them again.
+// amend makes the histories hold, and the events tell, once, what the incident proves. Tasks that have
+// already read the histories, but can still stop, then read them again.
 func (e *Engine) amend(incident *wire.Incident) {
+	e.events.Review(incident)
 	program, changes := Amendments(e.rules, incident)
 	if program == nil {
 		return

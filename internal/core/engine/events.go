@@ -8,7 +8,7 @@ import (
 
 // tell gives a task its one event, once it has committed or else as it ends.
 func (t liveTask) tell() {
-	if t.EventMs != 0 {
+	if t.engine.events.ReviewTask(t.tenantName(), t.id()); t.EventMs != 0 {
 		return
 	}
 	task := events.Task{

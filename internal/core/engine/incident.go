@@ -22,9 +22,7 @@ const HaltIncidents = "incidents"
 func (e *Engine) raise(incident *wire.Incident) {
 	if e.incidents.Open(incident, e.state.NowMs) {
 		e.table.Digest.Add(incident.Id, incident.Truth)
-		if !incident.Stray { // The tenant's cell tells of that, or this one if it comes back first.
-			e.events.TellIncident(incident)
-		}
+		e.events.TellRaised(incident)
 		e.amend(incident)
 		e.incidentsChanged(incidents.TenantOf(incident))
 	}

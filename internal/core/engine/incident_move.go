@@ -18,9 +18,7 @@ func (e *Engine) Relays(shim string) []*wire.Relay {
 func (e *Engine) amendArrived(tenant string) {
 	for _, incident := range e.incidents.All() {
 		if incidents.TenantOf(incident) == tenant {
-			if incident.Stray {
-				e.events.TellIncident(incident)
-			}
+			e.events.TellIfStray(incident)
 			e.amend(incident)
 		}
 	}

@@ -93,6 +93,7 @@ func TestEachRefIsOnePerformanceHoweverPartialItsReplies(t *testing.T) {
 				t.Error("the call is still in doubt")
 			}
 			wantIncidents(t, c, test.units, test.kinds...)
+			wantTold(t, c, test.units)
 		})
 	}
 }

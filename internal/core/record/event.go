@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -25,6 +26,9 @@ type Event struct {
 	Override string          `json:"override,omitempty"`
 	Incident json.RawMessage `json:"incident,omitempty"`
 }
+
+// EventFields are the names of an Event's members.
+var EventFields = namesOf(reflect.TypeFor[Event]())
 
 // KindOfEvent is empty for one that the application does not show.
 func KindOfEvent(definition *app.Definition, kept *wire.TenantEvent) string {
@@ -59,7 +63,7 @@ func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.Tenan
 		shown.Override, id = cmp.Or(shown.Override, id), first
 	}
 	if kept.Incident != nil {
-		if shown.Incident, err = ShowIncident(definition, cell, kept.Incident); err != nil {
+		if shown.Incident, err = showIncident(definition, cell, kept.Incident, kept.Incident.Told == wire.Incident_AMENDMENT_WITHHELD); err != nil {
 			return nil, err
 		}
 	}

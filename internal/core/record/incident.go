@@ -54,6 +54,10 @@ type Signature struct {
 // request. The member Words.Amended says whether it added to a history what the task's
 // record does not show.
 func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) (json.RawMessage, error) {
+	return showIncident(definition, cell, kept, false)
+}
+
+func showIncident(definition *app.Definition, cell string, kept *wire.Incident, withheld bool) (json.RawMessage, error) {
 	tenant, id, system := callid.Parse(kept.Call)
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
@@ -66,7 +70,7 @@ func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) 
 	}
 	_, amendments := engine.Amendments(definition.Rules, kept)
 	shown[len(shown)-1] = ','
-	return append(strconv.AppendBool(appendName(shown, definition.Words.Amended), len(amendments) > 0), '}'), nil
+	return append(strconv.AppendBool(appendName(shown, definition.Words.Amended), len(amendments) > 0 && !withheld), '}'), nil
 }
 
 // asJSON quotes a reply that is not JSON, or it would keep the whole list from being shown.

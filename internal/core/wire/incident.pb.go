@@ -23,6 +23,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What its events have said of what it adds to the histories: see events/incident.go.
+type Incident_Told int32
+
+const (
+	// It is a stray, the rules raised it, or format 13 gave it its one event.
+	Incident_UNTRACKED    Incident_Told = 0
+	Incident_NO_AMENDMENT Incident_Told = 1
+	// It has one, which its task may yet take as its own.
+	Incident_AMENDMENT_WITHHELD Incident_Told = 2
+	Incident_AMENDMENT_TOLD     Incident_Told = 3
+	// It was untracked, and a corrected reply has left more to count.
+	Incident_CORRECTED_SINCE_13 Incident_Told = 4
+)
+
+// Enum value maps for Incident_Told.
+var (
+	Incident_Told_name = map[int32]string{
+		0: "UNTRACKED",
+		1: "NO_AMENDMENT",
+		2: "AMENDMENT_WITHHELD",
+		3: "AMENDMENT_TOLD",
+		4: "CORRECTED_SINCE_13",
+	}
+	Incident_Told_value = map[string]int32{
+		"UNTRACKED":          0,
+		"NO_AMENDMENT":       1,
+		"AMENDMENT_WITHHELD": 2,
+		"AMENDMENT_TOLD":     3,
+		"CORRECTED_SINCE_13": 4,
+	}
+)
+
+func (x Incident_Told) Enum() *Incident_Told {
+	p := new(Incident_Told)
+	*p = x
+	return p
+}
+
+func (x Incident_Told) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Incident_Told) Descriptor() protoreflect.EnumDescriptor {
+	return file_incident_proto_enumTypes[0].Descriptor()
+}
+
+func (Incident_Told) Type() protoreflect.EnumType {
+	return &file_incident_proto_enumTypes[0]
+}
+
+func (x Incident_Told) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Incident_Told.Descriptor instead.
+func (Incident_Told) EnumDescriptor() ([]byte, []int) {
+	return file_incident_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Incident is kept by the cell that owns its tenant, and moves with the tenant.
 type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -55,8 +114,9 @@ type Incident struct {
 	// The name of the instance that the call went to.
 	Instance string `protobuf:"bytes,570,opt,name=instance,proto3" json:"instance,omitempty"`
 	// For a different request: what the record shows of the one that was sent, and the one that the log has.
-	SentRequest   []byte `protobuf:"bytes,16,opt,name=sent_request,json=sentRequest,proto3" json:"sent_request,omitempty"`
-	LoggedRequest []byte `protobuf:"bytes,17,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
+	SentRequest   []byte        `protobuf:"bytes,16,opt,name=sent_request,json=sentRequest,proto3" json:"sent_request,omitempty"`
+	LoggedRequest []byte        `protobuf:"bytes,17,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
+	Told          Incident_Told `protobuf:"varint,640,opt,name=told,proto3,enum=unidose.Incident_Told" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +282,13 @@ func (x *Incident) GetLoggedRequest() []byte {
 		return x.LoggedRequest
 	}
 	return nil
+}
+
+func (x *Incident) GetTold() Incident_Told {
+	if x != nil {
+		return x.Told
+	}
+	return Incident_UNTRACKED
 }
 
 // Signature says who did something, why and when.
@@ -465,7 +532,7 @@ var File_incident_proto protoreflect.FileDescriptor
 
 const file_incident_proto_rawDesc = "" +
 	"\n" +
-	"\x0eincident.proto\x12\aunidose\"\x92\x04\n" +
+	"\x0eincident.proto\x12\aunidose\"\xac\x05\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -487,7 +554,14 @@ const file_incident_proto_rawDesc = "" +
 	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
 	"\binstance\x18\xba\x04 \x01(\tR\binstance\x12!\n" +
 	"\fsent_request\x18\x10 \x01(\fR\vsentRequest\x12%\n" +
-	"\x0elogged_request\x18\x11 \x01(\fR\rloggedRequest\"Y\n" +
+	"\x0elogged_request\x18\x11 \x01(\fR\rloggedRequest\x12+\n" +
+	"\x04told\x18\x80\x05 \x01(\x0e2\x16.unidose.Incident.ToldR\x04told\"k\n" +
+	"\x04Told\x12\r\n" +
+	"\tUNTRACKED\x10\x00\x12\x10\n" +
+	"\fNO_AMENDMENT\x10\x01\x12\x16\n" +
+	"\x12AMENDMENT_WITHHELD\x10\x02\x12\x12\n" +
+	"\x0eAMENDMENT_TOLD\x10\x03\x12\x16\n" +
+	"\x12CORRECTED_SINCE_13\x10\x04\"Y\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
@@ -520,21 +594,24 @@ func file_incident_proto_rawDescGZIP() []byte {
 	return file_incident_proto_rawDescData
 }
 
+var file_incident_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_incident_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_incident_proto_goTypes = []any{
-	(*Incident)(nil),  // 0: unidose.Incident
-	(*Signature)(nil), // 1: unidose.Signature
-	(*Evidence)(nil),  // 2: unidose.Evidence
-	(*Closure)(nil),   // 3: unidose.Closure
+	(Incident_Told)(0), // 0: unidose.Incident.Told
+	(*Incident)(nil),   // 1: unidose.Incident
+	(*Signature)(nil),  // 2: unidose.Signature
+	(*Evidence)(nil),   // 3: unidose.Evidence
+	(*Closure)(nil),    // 4: unidose.Closure
 }
 var file_incident_proto_depIdxs = []int32{
-	1, // 0: unidose.Incident.resolved:type_name -> unidose.Signature
-	1, // 1: unidose.Incident.closed:type_name -> unidose.Signature
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: unidose.Incident.resolved:type_name -> unidose.Signature
+	2, // 1: unidose.Incident.closed:type_name -> unidose.Signature
+	0, // 2: unidose.Incident.told:type_name -> unidose.Incident.Told
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_incident_proto_init() }
@@ -547,13 +624,14 @@ func file_incident_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_incident_proto_rawDesc), len(file_incident_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_incident_proto_goTypes,
 		DependencyIndexes: file_incident_proto_depIdxs,
+		EnumInfos:         file_incident_proto_enumTypes,
 		MessageInfos:      file_incident_proto_msgTypes,
 	}.Build()
 	File_incident_proto = out.File

@@ -82,6 +82,9 @@ func (this *Incident) EqualVT(that *Incident) bool {
 	if this.Raised != that.Raised {
 		return false
 	}
+	if this.Told != that.Told {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -187,6 +190,13 @@ func (m *Incident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Told != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Told))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Raised {
 		i--
@@ -612,6 +622,9 @@ func (m *Incident) SizeVT() (n int) {
 	}
 	if m.Raised {
 		n += 3
+	}
+	if m.Told != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Told))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1297,6 +1310,25 @@ func (m *Incident) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Raised = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Told", wireType)
+			}
+			m.Told = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Told |= Incident_Told(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

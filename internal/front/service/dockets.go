@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/wire"
@@ -46,9 +47,12 @@ func (q DocketQuery) isUnsettled(reading *wire.DocketReading) bool {
 	return stops
 }
 
-// NamedBy is PathOf for the trail, which is also told of a docket: its key follows its table's name in the route.
+// NamedBy is PathOf for the trail, which is also told of a fact and of a docket, whose key follows its table's name in the route.
 func (s Service) NamedBy(route string, r interface{ PathValue(string) string }) (tenant, id string) {
 	tenant, id = s.PathOf(r)
+	if fact := r.PathValue(s.App.FactWord); fact != "" {
+		id = fact + callid.FactSuffix
+	}
 	for _, table := range s.App.Dockets {
 		if _, rest, found := strings.Cut(route, "/"+table+"/{"); found {
 			wildcard, _, _ := strings.Cut(rest, "}")

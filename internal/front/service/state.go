@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
 )
 
@@ -28,7 +29,7 @@ type Query struct {
 	Less        time.Duration
 }
 
-// Read returns a stored value. The trail shows it as a read whose subject is the key.
+// Read returns a stored value. The trail shows it as a read whose subject is the key, and as one of each id that is linked to that.
 func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Claim, q Query) (found Reading, err error) {
 	tenant, what := q.Tenant, cmp.Or(q.What, claim.State)
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
@@ -49,7 +50,11 @@ func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Clai
 		found.Value, err = s.fetchHistory(ctx, grant, tenant, reading, found.Moves)
 	}
 	if err == nil {
-		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""))
+		var linked []*wire.Event
+		for _, key := range reading.LinkedKeys() {
+			linked = append(linked, eventOf(grant, what, tenant, key, ""))
+		}
+		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""), linked...)
 	}
 	if err != nil {
 		return Reading{}, err

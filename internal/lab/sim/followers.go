@@ -68,7 +68,7 @@ func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
 	}
 	for _, event := range page.Events {
 		id := event.Id + event.Incident.GetId()
-		f.results[id] = append(f.results[id], event.Result)
+		f.results[id] = append(f.results[id], resultOfEvent(event))
 		f.checkOrder(w, e, nameOfEvent(f.tenant, event), undisturbed)
 	}
 	if f.cursor = page.Next.Text(f.tenant); page.CaughtUp {
@@ -132,8 +132,18 @@ func (w *world) checkEvents() {
 			}
 		}
 		for _, incident := range e.Incidents() {
-			if incidents.TenantOf(incident) == f.tenant {
+			if incidents.TenantOf(incident) != f.tenant {
+				continue
+			}
+			// The events must add up to the histories, though only a cell that has forgotten nothing knows all that was told.
+			_, amendments := engine.Amendments(w.load.App.Rules, incident)
+			switch wasAmended := slices.Contains(f.results[incident.Id], toldAmended); {
+			case len(amendments) > 0:
+				demand(incident.Id, toldAmended, incident.AtMs)
+			case !wasAmended:
 				demand(incident.Id, "", incident.AtMs)
+			case incident.Taken && !slices.ContainsFunc(w.cells, func(c *cell) bool { return c.forgetful }):
+				w.fail("a follower of %s was told of %s as an amendment, and its task has taken it too", f.tenant, incident.Id)
 			}
 		}
 	}

@@ -48,8 +48,18 @@ func newTold() *told {
 	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}, map[string]*wire.TenantEvent{}}
 }
 
+// toldAmended stands for the result in the event of an incident which says that there is more to count than its task shows.
+const toldAmended = "amended"
+
+func resultOfEvent(event *wire.TenantEvent) string {
+	if event.Incident.GetTold() == wire.Incident_AMENDMENT_TOLD {
+		return toldAmended
+	}
+	return event.Result
+}
+
 func nameOfEvent(tenant string, event *wire.TenantEvent) string {
-	return fmt.Sprint(tenant, " ", event.Id, event.Incident.GetId(), " ", event.Result, " at ", event.AtMs)
+	return fmt.Sprint(tenant, " ", event.Id, event.Incident.GetId(), " ", resultOfEvent(event), " at ", event.AtMs)
 }
 
 // watchEvents is for an engine that is as far as any of its cell.

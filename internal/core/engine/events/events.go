@@ -1,4 +1,4 @@
-// Package events keeps what each tenant's readers are told: one event for each task, and one for each incident.
+// Package events keeps what each tenant's readers are told: one event for each task, and one or two for each incident.
 //
 // Events lie among the histories' entries, in a group for each tenant. So to add one reads nothing, and they
 // are saved, backed up and expired as entries are.
@@ -17,7 +17,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/homes"
-	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
@@ -49,7 +48,10 @@ type Log struct {
 	shelf         *shelf.Shelf
 	homes         *homes.Homes
 	// dateOf returns a request's own date, in nanoseconds.
-	dateOf func(request []byte) int64
+	dateOf    func(request []byte) int64
+	incidents Incidents
+	// mayWithhold is false only if no incident has an amendment withheld. It only saves looking.
+	mayWithhold bool
 	// plainThroughMS is all that it has of its own to save.
 	plainThroughMS *int64
 	// value is memory, so that an event allocates none.
@@ -57,10 +59,10 @@ type Log struct {
 }
 
 // New follows that state.
-func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes, dateOf func(request []byte) int64) Log {
+func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes, dateOf func(request []byte) int64, of Incidents) Log {
 	return Log{
 		cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h,
-		dateOf: dateOf, plainThroughMS: &state.PlainEventsThroughMs,
+		dateOf: dateOf, incidents: of, mayWithhold: true, plainThroughMS: &state.PlainEventsThroughMs,
 	}
 }
 
@@ -91,15 +93,6 @@ func (l *Log) Tell(task *Task) (atMS int64) {
 	l.value = m.Int(5, atMS).Fixed64(11, l.useOf(task))
 	l.tell(task.Tenant, l.value, atMS)
 	return max(atMS, 1)
-}
-
-// TellIncident adds the event of one that no other cell has told of.
-func (l *Log) TellIncident(incident *wire.Incident) {
-	event := &wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}
-	if incident.Raised { // Any other is known by its call's id.
-		event.Use = l.useByDate(incident.Request)
-	}
-	l.tell(incidents.TenantOf(incident), wire.Marshal(event), incident.AtMs)
 }
 
 func (l *Log) tell(tenant string, value []byte, atMS int64) {

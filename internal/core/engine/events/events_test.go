@@ -20,7 +20,7 @@ func newCell(nowMS int64) cell {
 	state := &wire.EngineState{NowMs: nowMS, Eras: &wire.Eras{}}
 	entries := archive.NewLog(&archive.Version{}, archive.Entries, func(uint64) {})
 	s := shelf.New(entries, state.Eras, nil)
-	return cell{events.New("a", state, s, new(homes.New("a", nil, nil)), nil), entries, s}
+	return cell{events.New("a", state, s, new(homes.New("a", nil, nil)), nil, events.Incidents{}), entries, s}
 }
 
 func TestACursorOutlivesEntriesThatAreOlderThanItself(t *testing.T) {

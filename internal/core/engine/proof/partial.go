@@ -58,6 +58,9 @@ func (j *Judge) correctIncidents(a Attempt, reply []byte) {
 			continue
 		}
 		incident.Truth, incident.Taken = bytes.Clone(reply), incident.Taken && !more
+		if more && incident.Told == wire.Incident_UNTRACKED {
+			incident.Told = wire.Incident_CORRECTED_SINCE_13
+		}
 		j.cell.Correct(incident)
 		j.cell.RetakeProof(a.Task, a.Index, earlier)
 	}

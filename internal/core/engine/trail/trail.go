@@ -55,6 +55,11 @@ func (t *Trail) File(event *wire.Event, at Time) {
 	t.Expire(1, at)
 }
 
+// FileOthers records that a task has added to the history of another subject than its own, whose trail would not show the task.
+func (t *Trail) FileOthers(tenant, subject, id, history, by, door string, at Time) {
+	t.File(&wire.Event{Action: wire.Event_CHANGED, What: history, By: by, Door: door, Tenant: tenant, Subject: subject, Id: id}, at)
+}
+
 // Expire forgets up to limit events that are past their retention.
 func (t *Trail) Expire(limit int, at Time) {
 	for ; limit > 0 && t.state.ExpiredEvent < t.state.LastEvent; limit-- {

@@ -39,7 +39,7 @@ func newDestination() *destination {
 	histories, d := shelf.New(tb.Entries, state.Eras, tb.Fail), &destination{}
 	d.Copier = transfer.Copier{
 		Cell: "b", Now: present.Of(state), Table: tb, Histories: histories, Homes: &h, Incidents: new(incidents.New(&h, nil)),
-		Ages: new(ages.New(state, &h)), Queues: new(parking.New(&wire.Parking{}, tb)), Events: new(events.New("b", state, histories, &h, nil)), Host: d,
+		Ages: new(ages.New(state, &h)), Queues: new(parking.New(&wire.Parking{}, tb)), Events: new(events.New("b", state, histories, &h, nil, events.Incidents{})), Host: d,
 	}
 	return d
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/acts"
@@ -129,4 +130,14 @@ func (v *View) RecordsAbout(tenant, subject string) iter.Seq2[uint64, []byte] {
 // EventsAbout is [trail.Reader.About].
 func (v *View) EventsAbout(tenant, subject string, ids []string, after uint64) iter.Seq2[uint64, *wire.Event] {
 	return v.Trail.About(tenant, subject, ids, after)
+}
+
+// LinkedKeys returns the other ids whose entries the reading shows.
+func (r Reading) LinkedKeys() (keys []string) {
+	if r.Entries != nil {
+		for _, history := range r.Entries.Linked {
+			keys = append(keys, history[strings.LastIndexByte(history, '/')+1:])
+		}
+	}
+	return keys
 }
