@@ -13,7 +13,7 @@ and a corrected reply may add a dose ([N3021](bugs/N3021-extra-dose-has-no-event
 The incident keeps what was told of it, so that moves with it. An event's id depends on whether it amends, and not on whether it was the first.
 A restored cell may learn things in another order, and must still give the dose the id that it had.
 
-**Cost.** While an order's call is in doubt, an earlier attempt's dose is on the chart but has no event with `extra_dose`. During that time each order's end looks through the incidents once.
-Otherwise it tests one flag. A restore from a backup of format 13 may repeat an incident that has no dose under another id.
+**Cost.** While an order's call is in doubt, an earlier attempt's dose is on the chart but has no event with `extra_dose`. Each order's commit and end look up its id in the incidents' index.
+A restore from a backup of format 13 may repeat an incident that has no dose under another id.
 
 **Left.** An extra dose that was told from a partial reply, and that the whole reply then denies, comes off the chart with no event. An incident that format 13 told as an extra dose, and that its order takes after the upgrade, is still told twice.

@@ -50,8 +50,6 @@ type Log struct {
 	// dateOf returns a request's own date, in nanoseconds.
 	dateOf    func(request []byte) int64
 	incidents Incidents
-	// mayWithhold is false only if no incident has an amendment withheld. It only saves looking.
-	mayWithhold bool
 	// plainThroughMS is all that it has of its own to save.
 	plainThroughMS *int64
 	// value is memory, so that an event allocates none.
@@ -62,7 +60,7 @@ type Log struct {
 func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes, dateOf func(request []byte) int64, of Incidents) Log {
 	return Log{
 		cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h,
-		dateOf: dateOf, incidents: of, mayWithhold: true, plainThroughMS: &state.PlainEventsThroughMs,
+		dateOf: dateOf, incidents: of, plainThroughMS: &state.PlainEventsThroughMs,
 	}
 }
 

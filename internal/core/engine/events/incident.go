@@ -58,7 +58,6 @@ func (l *Log) TellIncident(incident *wire.Incident) {
 
 // Review follows any change of an incident, and its arrival from another cell.
 func (l *Log) Review(incident *wire.Incident) {
-	l.mayWithhold = l.mayWithhold || incident.Told == wire.Incident_AMENDMENT_WITHHELD
 	if !l.homes.Owns(incidents.TenantOf(incident)) {
 		return
 	}
@@ -77,18 +76,8 @@ func (l *Log) Review(incident *wire.Incident) {
 
 // ReviewTask follows a task's commit and its end, after which it takes no more proof of the calls that it has made.
 func (l *Log) ReviewTask(tenant, id string) {
-	if !l.mayWithhold {
-		return
-	}
-	l.mayWithhold = false
-	for _, incident := range l.incidents.Ledger.All() {
-		if incident.Told != wire.Incident_AMENDMENT_WITHHELD {
-			continue
-		}
-		if itsTenant, itsID, _ := callid.Parse(incident.Call); itsTenant == tenant && itsID == id {
-			l.Review(incident)
-		}
-		l.mayWithhold = true
+	for _, incident := range l.incidents.Ledger.OfTask(tenant, id) {
+		l.Review(incident)
 	}
 }
 
@@ -98,7 +87,7 @@ func (l *Log) assess(incident *wire.Incident) wire.Incident_Told {
 	case !l.incidents.Amends(incident):
 		incident.Told = wire.Incident_NO_AMENDMENT
 	case l.mayBeTaken(incident):
-		incident.Told, l.mayWithhold = wire.Incident_AMENDMENT_WITHHELD, true
+		incident.Told = wire.Incident_AMENDMENT_WITHHELD
 	default:
 		incident.Told = wire.Incident_AMENDMENT_TOLD
 	}

@@ -29,6 +29,9 @@ func viewsOf(all []*wire.Incident) views {
 // Proofs returns all but those that the rules have raised.
 func (v *views) Proofs() []*wire.Incident { return v.proofs }
 
+// OfTask returns those of every task that has had that id.
+func (v *views) OfTask(tenant, id string) []*wire.Incident { return v.byTask[taskKey{tenant, id}] }
+
 func (v *views) list(incident *wire.Incident) {
 	v.edit(incident, func(list []*wire.Incident, i int) []*wire.Incident { return slices.Insert(list, i, incident) })
 }
