@@ -298,7 +298,9 @@ type Signature struct {
 	Why   string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	AtMs  int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// Only in a cancellation's: as in its Cancel.
-	Holds         bool `protobuf:"varint,560,opt,name=holds,proto3" json:"holds,omitempty"`
+	Holds bool `protobuf:"varint,560,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Unless empty, no sender has asked for the cancellation, and it stops only a request that one of these fits.
+	Bars          []*Bar `protobuf:"bytes,600,rep,name=bars,proto3" json:"bars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,58 @@ func (x *Signature) GetHolds() bool {
 	return false
 }
 
+func (x *Signature) GetBars() []*Bar {
+	if x != nil {
+		return x.Bars
+	}
+	return nil
+}
+
+// Bar is explained in engine/identity.
+type Bar struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bar) Reset() {
+	*x = Bar{}
+	mi := &file_incident_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bar) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bar) ProtoMessage() {}
+
+func (x *Bar) ProtoReflect() protoreflect.Message {
+	mi := &file_incident_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bar.ProtoReflect.Descriptor instead.
+func (*Bar) Descriptor() ([]byte, []int) {
+	return file_incident_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bar) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
 // Evidence is all that an action log says of one attempt.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -383,7 +437,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_incident_proto_msgTypes[2]
+	mi := &file_incident_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +449,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_incident_proto_msgTypes[2]
+	mi := &file_incident_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +462,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_incident_proto_rawDescGZIP(), []int{2}
+	return file_incident_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Evidence) GetCall() string {
@@ -479,7 +533,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_incident_proto_msgTypes[3]
+	mi := &file_incident_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +545,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_incident_proto_msgTypes[3]
+	mi := &file_incident_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +558,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_incident_proto_rawDescGZIP(), []int{3}
+	return file_incident_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Closure) GetCall() string {
@@ -561,12 +615,15 @@ const file_incident_proto_rawDesc = "" +
 	"\fNO_AMENDMENT\x10\x01\x12\x16\n" +
 	"\x12AMENDMENT_WITHHELD\x10\x02\x12\x12\n" +
 	"\x0eAMENDMENT_TOLD\x10\x03\x12\x16\n" +
-	"\x12CORRECTED_SINCE_13\x10\x04\"Y\n" +
+	"\x12CORRECTED_SINCE_13\x10\x04\"|\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x15\n" +
-	"\x05holds\x18\xb0\x04 \x01(\bR\x05holds\"\xc5\x01\n" +
+	"\x05holds\x18\xb0\x04 \x01(\bR\x05holds\x12!\n" +
+	"\x04bars\x18\xd8\x04 \x03(\v2\f.unidose.BarR\x04bars\"'\n" +
+	"\x03Bar\x12 \n" +
+	"\vparticulars\x18\x01 \x03(\tR\vparticulars\"\xc5\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +
@@ -595,23 +652,25 @@ func file_incident_proto_rawDescGZIP() []byte {
 }
 
 var file_incident_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_incident_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_incident_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_incident_proto_goTypes = []any{
 	(Incident_Told)(0), // 0: unidose.Incident.Told
 	(*Incident)(nil),   // 1: unidose.Incident
 	(*Signature)(nil),  // 2: unidose.Signature
-	(*Evidence)(nil),   // 3: unidose.Evidence
-	(*Closure)(nil),    // 4: unidose.Closure
+	(*Bar)(nil),        // 3: unidose.Bar
+	(*Evidence)(nil),   // 4: unidose.Evidence
+	(*Closure)(nil),    // 5: unidose.Closure
 }
 var file_incident_proto_depIdxs = []int32{
 	2, // 0: unidose.Incident.resolved:type_name -> unidose.Signature
 	2, // 1: unidose.Incident.closed:type_name -> unidose.Signature
 	0, // 2: unidose.Incident.told:type_name -> unidose.Incident.Told
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: unidose.Signature.bars:type_name -> unidose.Bar
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_incident_proto_init() }
@@ -625,7 +684,7 @@ func file_incident_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_incident_proto_rawDesc), len(file_incident_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
