@@ -3,6 +3,7 @@ package pharmacy
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -40,6 +41,8 @@ type Event struct {
 	Drug     string `json:"drug"`
 	Quantity int64  `json:"quantity"`
 	Reason   string `json:"reason"`
+	// Namespace is that of the order's id, as in an Origin.
+	Namespace string `json:"namespace"`
 	// Prescription is empty unless the order was taken against one.
 	Prescription string `json:"prescription"`
 	// Movement is zero unless the event is of one. OrderID is then its once.FactID, and OrderedAt when it happened.
@@ -86,6 +89,11 @@ func (e *Event) Course() string {
 		return e.Notes.CountedUnder
 	}
 	return e.Prescription
+}
+
+// HasFHIRSystem tells a Namespace that is a URI from the parts of an HL7 number.
+func (e *Event) HasFHIRSystem() bool {
+	return strings.Contains(e.Namespace, ":") && !strings.Contains(e.Namespace, "^")
 }
 
 // Why returns the reason of a rejection or a failure, or the kind of an incident or a movement.

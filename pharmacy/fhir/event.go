@@ -17,10 +17,13 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 	record := &pharmacy.Record{Order: pharmacy.Order{
 		OrderID: event.OrderID, Patient: event.Patient, Cabinet: event.Cabinet, Drug: cmp.Or(event.Drug, "UNK"), Quantity: event.Quantity,
 	}}
+	if event.HasFHIRSystem() {
+		record.Origin = pharmacy.Origin{Door: doorName, Namespace: event.Namespace}
+	}
 	dispense := r4.OtherMedicationDispense{
 		Id: &event.ID, Identifier: identifiers(record), Status: cmp.Or(statuses[event.Kind].dispense, "unknown"),
 		MedicationCodeableConcept: drug(record, settings),
-		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.OrderID}}},
+		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &identifiers(record)[0]}},
 	}
 	if id := event.Course(); id != "" {
 		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &id}}

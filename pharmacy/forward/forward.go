@@ -41,7 +41,7 @@ func (r Receiver) Open(tables *settings.Tables) (func(context.Context, json.RawM
 	var send func(context.Context, *pharmacy.Event) error
 	switch vocabulary := vocabularies.Of(r.Hospital); {
 	case (to.Scheme == "mllp" || to.Scheme == "mllps") && to.Port() != "" && len(to.Path) <= len("/"):
-		send = (&hl7Receiver{Receiver: r, to: to, facility: facilityOf(r.Hospital, tables.Sites), vocabulary: vocabulary}).send
+		send = (&hl7Receiver{Receiver: r, to: to, site: siteOf(r.Hospital, tables.Sites), vocabulary: vocabulary}).send
 	case to.Scheme == "https", to.Scheme == "http" && net.ParseIP(to.Hostname()).IsLoopback():
 		send = newFHIRReceiver(r, to, tables.FHIR, vocabulary).send
 	default:

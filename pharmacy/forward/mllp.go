@@ -16,7 +16,7 @@ import (
 type hl7Receiver struct {
 	Receiver
 	to         *url.URL
-	facility   string
+	site       site
 	vocabulary *intake.Vocabulary
 	// conn is nil between a failure and the next event.
 	conn net.Conn
@@ -28,7 +28,7 @@ func (r *hl7Receiver) send(ctx context.Context, event *pharmacy.Event) error {
 	if err != nil {
 		return err
 	}
-	message, wasOpen := mllp.Append(nil, rdsOf(event, r.facility, token, r.vocabulary)), r.conn != nil
+	message, wasOpen := mllp.Append(nil, rdsOf(event, r.site, token, r.vocabulary)), r.conn != nil
 	code, err := r.exchange(ctx, message, event.ID)
 	if err != nil && wasOpen && ctx.Err() == nil { // Many receivers close a connection that is idle.
 		code, err = r.exchange(ctx, message, event.ID)
