@@ -20,10 +20,6 @@ func (c call) deferrable() bool {
 	return c.task.engine.pool.MayDeferFor(c.spec.system, c.task.isFact) && !c.hasLane
 }
 
-func (c call) isHeldAsFact() bool {
-	return c.task.isFact && c.task.engine.pool.TakesNoFact(c.instance())
-}
-
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
@@ -54,8 +50,7 @@ func (t liveTask) parkIfDeferred() {
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
 			t.isListed = true
-			in.AwaitParking(t.number)
-			due = due || t.engine.pool.Defers(in) || t.call(i).isHeldAsFact()
+			due = t.engine.pool.AwaitParking(in, t.number, t.isFact) || due
 		}
 	}
 	if !due {

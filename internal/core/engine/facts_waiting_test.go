@@ -29,10 +29,9 @@ func dispenseControlled(c *et.Cell, order pharmacy.Order) {
 	c.Want(order.OrderID, "dispensed")
 }
 
-// answerAll answers the calls that the system has been sent, and returns how many those were.
-func answerAll(c *et.Cell, system, body string) (calls int) {
+// forwardAll returns the calls that the system is sent.
+func forwardAll(c *et.Cell, system string) (ids []string) {
 	epoch := c.Epoch(system)
-	var ids []string
 	for _, vote := range epoch.Stream() {
 		if len(vote.Request) > 0 {
 			ids = append(ids, vote.Call)
@@ -41,6 +40,12 @@ func answerAll(c *et.Cell, system, body string) (calls int) {
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
 		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window, SureWindow: epoch.SureWindow,
 	}}})
+	return ids
+}
+
+// answerAll answers the calls that the system has been sent, and returns how many those were.
+func answerAll(c *et.Cell, system, body string) (calls int) {
+	ids := forwardAll(c, system)
 	for _, id := range ids {
 		c.ReplyTo(id, body)
 	}

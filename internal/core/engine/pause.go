@@ -55,7 +55,7 @@ func (c call) retryLater(retryAfterMS uint32) {
 func (c call) wasTurnedAway() bool { return c.rare().PausedUntilMs != 0 }
 
 func (c call) mustPause() bool {
-	if c.awaitsOthersTurn() || c.isHeldAsFact() {
+	if c.awaitsOthersTurn() {
 		return true
 	}
 	return c.wasTurnedAway() && (c.task.engine.isAhead(c.rare().PausedUntilMs) || c.isTenantResting())
@@ -71,6 +71,10 @@ func (c call) pausesPastDeadline() bool {
 // isPaused is for a call that is about to be bound. A task with no time left gives up, and lets its lanes go on.
 func (t liveTask) isPaused(call call) bool {
 	switch {
+	case t.isFact && t.engine.pool.TakesNoFact(call.instance()):
+		t.waitsForSystem, t.isListed = call.servedBy, true
+		t.noteWaitFor(call.spec.Name, call.instance())
+		call.instance().AwaitTurnOfFacts(t.number)
 	case !call.mustPause():
 		return false
 	case call.outlastsDeadline():

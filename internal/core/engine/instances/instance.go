@@ -67,6 +67,8 @@ type Instance struct {
 	// wait for its word before they pass their point of no return. parkable has those
 	// that will be parked if it defers its calls. Each has their numbers.
 	waiters, parkable btree.Set[uint64]
+	// These have the facts that wait until TakesNoFact is true, to be parked, and until it is false, to call. It can turn at any command.
+	parkableFacts, heldFacts btree.Set[uint64]
 	heldBack          credit.Queue
 	// Listing is what the directory says of it, and Index its place there.
 	Listing *wire.Instance

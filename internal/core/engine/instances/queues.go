@@ -15,9 +15,23 @@ func (in *Instance) AwaitCredit(tenant string, number uint64) {
 }
 
 // AwaitParking lists a task that will be parked if the instance defers its calls.
-func (in *Instance) AwaitParking(number uint64) {
+// It reports whether the instance does so now, by the same tests by which the task would be woken.
+func (p *Pool) AwaitParking(in *Instance, number uint64, isFact bool) (isDue bool) {
 	in.isQueuedFor = true
-	in.parkable.Insert(number)
+	if in.parkable.Insert(number); isFact {
+		in.parkableFacts.Insert(number)
+	}
+	return p.Defers(in) || isFact && p.TakesNoFact(in)
+}
+
+// AwaitTurnOfFacts lists a fact whose call waits for as long as TakesNoFact.
+func (in *Instance) AwaitTurnOfFacts(number uint64) {
+	in.isQueuedFor = true
+	in.heldFacts.Insert(number)
+}
+
+func (in *Instance) queued() int {
+	return in.waiters.Len() + in.heldBack.Len() + in.parkable.Len() + in.parkableFacts.Len() + in.heldFacts.Len()
 }
 
 // Unlist takes a task out of every queue.
@@ -25,6 +39,8 @@ func (in *Instance) Unlist(number uint64) {
 	in.waiters.Delete(number)
 	in.heldBack.Delete(number)
 	in.parkable.Delete(number)
+	in.parkableFacts.Delete(number)
+	in.heldFacts.Delete(number)
 }
 
 // HasQueues is false only if no task waits for it.
@@ -45,7 +61,7 @@ func (p *Pool) Stir(in *Instance) {
 }
 
 func (p *Pool) stirQueues(in *Instance) {
-	if in.isQueuedFor = in.waiters.Len()+in.heldBack.Len()+in.parkable.Len() > 0; in.isQueuedFor {
+	if in.isQueuedFor = in.queued() > 0; in.isQueuedFor {
 		in.stirred, p.stirred = true, append(p.stirred, in)
 	}
 }
@@ -78,6 +94,16 @@ func (p *Pool) firstReadyAt(in *Instance) (first uint64, from taskQueue) {
 	}
 	if number, ok := in.parkable.Min(); ok && (from == nil || number < first) && p.Defers(in) {
 		first, from = number, &in.parkable
+	}
+	if in.parkableFacts.Len()+in.heldFacts.Len() == 0 {
+		return first, from
+	}
+	facts := &in.heldFacts
+	if p.TakesNoFact(in) {
+		facts = &in.parkableFacts
+	}
+	if number, ok := facts.Min(); ok && (from == nil || number < first) {
+		first, from = number, facts
 	}
 	return first, from
 }

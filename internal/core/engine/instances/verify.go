@@ -12,7 +12,7 @@ type Recount struct {
 // Verify panics unless the instance agrees with the recount and with itself.
 func (p *Pool) Verify(in *Instance, r *Recount) {
 	p.table.Assert(r.Totals == in.Totals && r.Resumed == in.Resumed && r.Repeated == in.Repeated, "an instance's totals equal a recount")
-	p.table.Assert(in.isQueuedFor || in.waiters.Len()+in.heldBack.Len()+in.parkable.Len() == 0, "an instance knows that tasks wait for it")
+	p.table.Assert(in.isQueuedFor || in.queued() == 0, "an instance knows that tasks wait for it")
 	p.table.Assert(in.Out.Len() == len(r.Out), "a call that is out is in its instance's ring")
 	for attempt := range in.Out.All() {
 		p.table.Assert(r.Out[attempt], "every call in a ring is out")
