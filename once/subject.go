@@ -25,7 +25,7 @@ type Subject struct {
 	// Linked has its other ids, in order.
 	Linked []string
 	// AllCutOffs has those of every id that it is, or has been, linked with, the latest last. CutOff is the time of that one.
-	// Of over 256, the oldest are given as one that is Final and has no name.
+	// Of over 2,048, the oldest are given as one that is Final and has no name. A task has only those that can bear on it.
 	AllCutOffs []CutOff
 	CutOff     time.Time
 }

@@ -156,7 +156,7 @@ func (t liveTask) heedSubject() {
 		return
 	}
 	if t.Position == 0 {
-		t.GoBy(e.subjects.Standing(t.tenantName(), t.subject()))
+		t.GoBy(e.subjects.StandingFor(e.rules, t.tenantName(), programOf(e.rules, t.saved()).Plan()))
 		t.forgetReads() // Its rules may have looked at the former standing.
 		e.wake(t)
 	}

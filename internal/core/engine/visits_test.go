@@ -85,15 +85,33 @@ func TestTheEndOfAnOutpatientVisitSparesAnotherVisitsOrders(t *testing.T) {
 }
 
 func TestNoNumberOfLaterVisitsRevivesAPrescription(t *testing.T) {
+	t.Parallel()
 	c := et.New(t)
 	prescribe(t, c, func(p *pharmacy.Terms) {
 		p.Visit, p.Start, p.End = "v0", stampOf(c.Now.Add(30*day)), stampOf(c.Now.Add(396*day))
 	})
-	for visit := range 300 {
+	for visit := range 2100 {
 		c.Tick(time.Second)
 		endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: true})
-		wantPrescription(t, c, "stopped 0")
+		if visit%50 == 0 {
+			wantPrescription(t, c, "stopped 0")
+		}
 	}
 	c.Tick(390 * day)
 	wantPrescription(t, c, "stopped 0")
+}
+
+func TestTwoYearsOfADailyClinicSpareAnotherVisitsPrescription(t *testing.T) {
+	t.Parallel()
+	c := et.New(t)
+	prescribe(t, c, func(p *pharmacy.Terms) { p.Visit = "stay" })
+	for visit := range 2 * 732 {
+		c.Tick(time.Second)
+		endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: true})
+	}
+	for _, order := range []pharmacy.Order{prescribed(c, "under", 1), c.Order("plain", "ann", "aspirin")} {
+		if c.Dispense(order); len(c.Record(et.Hospital, order.OrderID)) > 2000 {
+			t.Errorf("the record of %s has %d bytes", order.OrderID, len(c.Record(et.Hospital, order.OrderID)))
+		}
+	}
 }

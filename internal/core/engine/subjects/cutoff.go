@@ -13,8 +13,9 @@ import (
 // What a cut-off has stopped stays stopped. A docket's rules may go by the name and the reach of each, so a later
 // one does not stand for an earlier, and a standing has them all.
 
-// maxInStanding bounds them. The oldest of so many stands for any before it, by having the widest reach.
-const maxInStanding = 256
+// maxInStanding has room for a daily cut-off under each of two names, for as long as one lasts. The oldest of so
+// many stands for any before it, by having the widest reach.
+const maxInStanding = 2048
 
 // AllCutOffs returns those that a standing goes by, the latest last.
 func AllCutOffs(standing *wire.Subject) []*wire.CutOff {
@@ -76,26 +77,51 @@ type Sparer interface {
 	Spares(state string, of *wire.DocketReading, cutOff string) bool
 }
 
+// StandingFor is Standing with only the cut-offs that can bear on a task with that plan, since its record keeps them.
+// One that its dockets spare now can't bear on it later: new terms that a cut-off stops cancel the task.
+func (s *Store) StandingFor(rules Sparer, tenant string, plan *planning.Plan) *wire.Subject {
+	standing := s.Standing(tenant, plan.Subject)
+	if len(standing.GetEarlier()) == 0 {
+		return standing
+	}
+	if claimed := s.docketsOf(tenant, plan); len(claimed) == 0 {
+		standing.Earlier = nil
+	} else {
+		standing.Earlier = slices.DeleteFunc(standing.Earlier, func(cut *wire.CutOff) bool { return isSpared(rules, claimed, cut) })
+	}
+	return standing
+}
+
 // CutOffOf returns the cancellation of a task with that plan, or nil.
 func (s *Store) CutOffOf(rules Sparer, tenant string, standing *wire.Subject, plan *planning.Plan) *wire.Signature {
 	latest := standing.GetLatest()
 	if latest == nil || plan.Undated || plan.DatedNS >= latest.AtNs {
 		return nil
 	}
+	claimed := s.docketsOf(tenant, plan)
 	for _, cut := range AllCutOffs(standing) {
-		if plan.DatedNS < cut.AtNs && !s.isSpared(rules, tenant, plan, cut) {
+		if plan.DatedNS < cut.AtNs && !isSpared(rules, claimed, cut) {
 			return &wire.Signature{By: latest.By, Why: latest.Why, AtMs: s.now.MS()}
 		}
 	}
 	return nil
 }
 
-func (s *Store) isSpared(rules Sparer, tenant string, plan *planning.Plan, cut *wire.CutOff) bool {
-	return cut.Reach == wire.CutOff_NARROW && slices.ContainsFunc(plan.Claims, func(claim planning.Claim) bool {
-		if !docket.IsTable(claim.State) {
-			return false
+type claimedDocket struct {
+	table   string
+	reading *wire.DocketReading
+}
+
+func (s *Store) docketsOf(tenant string, plan *planning.Plan) (claimed []claimedDocket) {
+	for _, claim := range plan.Claims {
+		if docket.IsTable(claim.State) {
+			reading, _ := s.dockets.Read(tenant, ondisk.AppendStateKey(nil, tenant, claim, s.homes.Tenancy(tenant).GetSecondSet()))
+			claimed = append(claimed, claimedDocket{claim.State, reading})
 		}
-		reading, _ := s.dockets.Read(tenant, ondisk.AppendStateKey(nil, tenant, claim, s.homes.Tenancy(tenant).GetSecondSet()))
-		return rules.Spares(claim.State, reading, cut.Name)
-	})
+	}
+	return claimed
+}
+
+func isSpared(rules Sparer, claimed []claimedDocket, cut *wire.CutOff) bool {
+	return cut.Reach == wire.CutOff_NARROW && slices.ContainsFunc(claimed, func(d claimedDocket) bool { return rules.Spares(d.table, d.reading, cut.Name) })
 }
