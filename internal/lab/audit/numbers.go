@@ -4,17 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // A number means an order or a prescription only if the message's patient and drug fit that one. A movement's record says
 // what the cell took its numbers for. That is held against the contract here, and everything else goes by it.
 
-const (
-	// aheadUS is the default of orders.ahead, and listedDoses how many of a course's latest a return can find.
-	aheadUS     = int64(5 * time.Minute / time.Microsecond)
-	listedDoses = 16
-)
+// listedDoses is how many of a course's latest a return can find.
+const listedDoses = 16
 
 // resolved returns a record of the movement that shows its effect, or nil.
 func (o *order) resolved() *record {
@@ -145,14 +141,11 @@ func (h *hospital) checkCourse(m *order) {
 
 // dosesOfItsCourse returns those that a return or a waste may come off without naming them.
 func (h *hospital) dosesOfItsCourse(m *order) (doses []*order) {
-	if !m.mayNameOnlyAPrescription() {
+	if !m.mayNameOnlyAPrescription() || !slices.Contains(h.meantCourses(m), m.fields.Prescription) {
 		return nil
 	}
-	for _, id := range h.meantCourses(m) {
-		p := h.prescription(id)
-		doses = slices.Concat(doses, p.doses, p.strays)
-	}
-	return doses
+	p := h.prescription(m.fields.Prescription)
+	return slices.Concat(p.doses, p.strays)
 }
 
 // couldMean says whether such a movement could come off that dose of its course.
@@ -160,12 +153,13 @@ func (h *hospital) couldMean(m, dose *order) certainty {
 	least, most := dose.left(before(m))
 	could := min(
 		precedes(dose, m), dose.isDose(), h.fitsOrder(m, dose), period{int64(least), int64(most)}.liesIn(period{int64(m.fields.Quantity), never}),
-		dose.countsFrom().liesIn(period{0, m.countsFrom().fromUS + aheadUS}),
+		h.hadLeftBy(dose, m),
 	)
-	meant := h.meantCourses(m)
-	p := h.prescription(meant[0])
+	p, named := h.prescription(m.fields.Prescription), h.byID[m.fields.Of]
+	hadTerms := slices.ContainsFunc(p.lives[0].messages, func(terms *message) bool { return terms.Status == "" && terms.doneUS < m.sentUS })
+	isNoOrders := len(h.meantCourses(m)) == 1 && (hadTerms || named == nil || h.fitsOrder(m, named) == no)
 	isLater := func(other *order) bool { return other.countsFrom().toUS >= dose.countsFrom().fromUS }
-	isFound := len(meant) == 1 && slices.Contains(p.doses, dose) && !slices.Contains(p.unsure, dose) && h.allows(p, m) == yes &&
+	isFound := isNoOrders && slices.Contains(p.doses, dose) && !slices.Contains(p.unsure, dose) && h.allows(p, m) == yes &&
 		len(slices.DeleteFunc(slices.Concat(p.doses, p.strays), func(other *order) bool { return !isLater(other) })) <= listedDoses
 	if !isFound || h.mayHaveExpired(dose, m.seenUS) || p.mayEndUS(0) <= m.seenUS {
 		return min(could, maybe)
