@@ -9,7 +9,7 @@ A patient's standing keeps every cut-off, since a later one no longer stands for
 
 - *To go by the latest terms only.* A stop is final, so terms that arrive after a discharge could not undo it, and the same messages would give two states.
 - *To write the stop into each prescription.* A cell has no index from a patient to prescriptions, and those that come later must be stopped too.
-- *To use the 32 discharges that a patient shows.* A dialysis patient has that many in eleven weeks, and the 33rd would revive a prescription. A standing keeps 2,047, and one more that stands for the rest by stopping all. Our first bound, 255, was too low for a daily clinic (N3063).
+- *To use the 32 discharges that a patient shows.* A dialysis patient has that many in eleven weeks, and the 33rd would revive a prescription. A standing keeps 2,048 narrow ones, and refuses more. Of the others it keeps 255, and one that stands for the rest by stopping all. At first narrow ones were folded so too, and a daily clinic added up to a death (N3063).
 - *To leave a narrow cut-off's orders to their prescription.* One under a stopped prescription would be rejected and not cancelled. So the engine asks the docket's `Spares`.
 
 **Cost.** A prescribed order's standing grows by about 15 bytes and the visit's name for each earlier discharge that does not spare it. A plain order keeps only the latest.

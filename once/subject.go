@@ -25,7 +25,7 @@ type Subject struct {
 	// Linked has its other ids, in order.
 	Linked []string
 	// AllCutOffs has those of every id that it is, or has been, linked with, the latest last. CutOff is the time of that one.
-	// Of over 2,048, the oldest are given as one that is Final and has no name. A task has only those that can bear on it.
+	// Of over 256 that are not Narrow, the oldest are given as one that is Final and has no name. A task has only those that can bear on it.
 	AllCutOffs []CutOff
 	CutOff     time.Time
 }
@@ -99,7 +99,8 @@ type Said struct {
 	Reach Reach
 }
 
-// ChangeSubject is [Docket.Revise] for a subject. A link that would join over 32 ids gets a [*ConflictError].
+// ChangeSubject is [Docket.Revise] for a subject. A link that would join over 32 ids, or a change that would make
+// over 2,048 [Narrow] cut-offs, gets a [*ConflictError].
 func (s *Server[R]) ChangeSubject(ctx context.Context, grant Grant, c SubjectChange) (*SubjectReading, error) {
 	word := s.host.Service.App.Words.Subject
 	if err := cmp.Or(s.MayRevise(grant, c.Tenant, c.Roles...), CheckName(word, c.Key), CheckName("name", cmp.Or(c.Other, c.CutOff))); err != nil {

@@ -6,6 +6,6 @@
 
 **Cause.** A standing kept 255 cut-offs, and one that stood for the rest by stopping all. The bound was low because each order's record had the whole list.
 
-**Fix.** An order keeps only those that can bear on it, and the bound is 2,047 in two years. To forget the oldest instead would revive their own visits' prescriptions.
+**Fix.** An order keeps only those that can bear on it, and a narrow cut-off is never folded. The 2,049th in two years is refused. To forget the oldest instead would revive their own visits' prescriptions.
 
-**Test.** `TestTwoYearsOfADailyClinicSpareAnotherVisitsPrescription`.
+**Test.** `TestNoNumberOfOutpatientVisitsStopsAnothersPrescription`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -90,28 +91,31 @@ func TestNoNumberOfLaterVisitsRevivesAPrescription(t *testing.T) {
 	prescribe(t, c, func(p *pharmacy.Terms) {
 		p.Visit, p.Start, p.End = "v0", stampOf(c.Now.Add(30*day)), stampOf(c.Now.Add(396*day))
 	})
-	for visit := range 2100 {
+	for visit := range 300 {
 		c.Tick(time.Second)
-		endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: true})
-		if visit%50 == 0 {
-			wantPrescription(t, c, "stopped 0")
-		}
+		endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: visit%30 == 29})
+		wantPrescription(t, c, "stopped 0")
 	}
 	c.Tick(390 * day)
 	wantPrescription(t, c, "stopped 0")
 }
 
-func TestTwoYearsOfADailyClinicSpareAnotherVisitsPrescription(t *testing.T) {
+func TestNoNumberOfOutpatientVisitsStopsAnothersPrescription(t *testing.T) {
 	t.Parallel()
 	c := et.New(t)
 	prescribe(t, c, func(p *pharmacy.Terms) { p.Visit = "stay" })
-	for visit := range 2 * 732 {
+	for visit := range 2050 {
 		c.Tick(time.Second)
-		endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: true})
+		d := pharmacy.Discharge{Hospital: et.Hospital, Patient: "ann", Visit: fmt.Sprint("v", visit), At: stampOf(c.Now), Outpatient: true}
+		if refusal := changePatient(t, c, d.Change); (refusal == engine.Accepted) != (visit < 2048) {
+			t.Fatalf("visit %d met refusal %d", visit, refusal)
+		}
 	}
 	for _, order := range []pharmacy.Order{prescribed(c, "under", 1), c.Order("plain", "ann", "aspirin")} {
 		if c.Dispense(order); len(c.Record(et.Hospital, order.OrderID)) > 2000 {
 			t.Errorf("the record of %s has %d bytes", order.OrderID, len(c.Record(et.Hospital, order.OrderID)))
 		}
 	}
+	endVisit(t, c, pharmacy.Discharge{Patient: "ann", Visit: "stay", At: stampOf(c.Now)})
+	wantPrescription(t, c, "stopped 1")
 }

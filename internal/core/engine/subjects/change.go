@@ -151,5 +151,5 @@ func (d draft) regroup(id string) (refusal string) {
 	for i, id := range ids {
 		d.of(id).Linked, d.of(id).Latest, d.of(id).Earlier = slices.Concat(ids[:i], ids[i+1:]), shared.Latest, shared.Earlier
 	}
-	return ""
+	return refuseTooMany(shared)
 }

@@ -2,6 +2,7 @@ package subjects
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/docket"
@@ -13,9 +14,13 @@ import (
 // What a cut-off has stopped stays stopped. A docket's rules may go by the name and the reach of each, so a later
 // one does not stand for an earlier, and a standing has them all.
 
-// maxInStanding has room for a daily cut-off under each of two names, for as long as one lasts. The oldest of so
-// many stands for any before it, by having the widest reach.
-const maxInStanding = 2048
+const (
+	// maxNarrow has room for a daily cut-off under each of two names, for as long as one lasts. No other can stand
+	// for a narrow one without stopping what that spares, so a change that would make more is refused.
+	maxNarrow = 2048
+	// maxWide bounds the rest. The oldest of so many stands for any before it, by having the widest reach.
+	maxWide = 256
+)
 
 // AllCutOffs returns those that a standing goes by, the latest last.
 func AllCutOffs(standing *wire.Subject) []*wire.CutOff {
@@ -37,19 +42,33 @@ func share(subject *wire.Subject, all []*wire.CutOff) {
 	var earlier []*wire.CutOff
 	all = slices.SortedStableFunc(slices.Values(all), func(a, b *wire.CutOff) int { return compareCutOffs(b, a) })
 	latest, seen := all[0], map[kind]bool{{all[0].Name, all[0].Reach}: true}
+	wide := 0
 	for _, cut := range all[1:] {
 		if seen[kind{cut.Name, cut.Reach}] || latest.AtNs-cut.AtNs > int64(CutOffLasts) {
 			continue
 		}
-		if len(earlier) == maxInStanding-2 {
-			earlier = append(earlier, &wire.CutOff{AtNs: cut.AtNs, Reach: wire.CutOff_FINAL})
-			break
-		}
 		seen[kind{cut.Name, cut.Reach}] = true
-		earlier = append(earlier, &wire.CutOff{Name: cut.Name, AtNs: cut.AtNs, Reach: cut.Reach})
+		if !isNarrow(cut) {
+			wide++
+		}
+		if isNarrow(cut) || wide < maxWide {
+			earlier = append(earlier, &wire.CutOff{Name: cut.Name, AtNs: cut.AtNs, Reach: cut.Reach})
+		} else if wide == maxWide {
+			earlier = append(earlier, &wire.CutOff{AtNs: cut.AtNs, Reach: wire.CutOff_FINAL})
+		}
 	}
 	slices.Reverse(earlier)
 	subject.Latest, subject.Earlier = latest, earlier
+}
+
+func isNarrow(cut *wire.CutOff) bool { return cut.Reach == wire.CutOff_NARROW }
+
+// refuseTooMany returns "" unless a subject has too many narrow cut-offs.
+func refuseTooMany(subject *wire.Subject) string {
+	if narrow := slices.DeleteFunc(AllCutOffs(subject), func(cut *wire.CutOff) bool { return !isNarrow(cut) }); len(narrow) > maxNarrow {
+		return fmt.Sprintf("that would make over %d such endings in two years, and nothing was stopped", maxNarrow)
+	}
+	return ""
 }
 
 // breadth puts the reaches in order.
@@ -123,5 +142,5 @@ func (s *Store) docketsOf(tenant string, plan *planning.Plan) (claimed []claimed
 }
 
 func isSpared(rules Sparer, claimed []claimedDocket, cut *wire.CutOff) bool {
-	return cut.Reach == wire.CutOff_NARROW && slices.ContainsFunc(claimed, func(d claimedDocket) bool { return rules.Spares(d.table, d.reading, cut.Name) })
+	return isNarrow(cut) && slices.ContainsFunc(claimed, func(d claimedDocket) bool { return rules.Spares(d.table, d.reading, cut.Name) })
 }
