@@ -54,6 +54,8 @@ type Withdrawal struct {
 	// KnownAs has up to [MaxParents] other names that [App.Parents] may give the ID. If that has a task with a parent
 	// of its own, only those count that are in OnlyKnownAs too, since the two may share the rest.
 	KnownAs, OnlyKnownAs []string
+	// Numbers are as in [App.Numbers]. They count only if the ID has no task.
+	Numbers []string
 }
 
 // Withdraw is [Server.Cancel] for a door that knows more.

@@ -21,7 +21,7 @@ var (
 	ErrNotFound = service.ErrNotFound
 	// ErrTaken says that a different request has the id.
 	ErrTaken = service.ErrTaken
-	// ErrRenamed is an ErrTaken for a request whose id was another's second number, before the conversion to format 13.
+	// ErrRenamed is an ErrTaken for a request that may have come under another id: see [App.Numbers].
 	ErrRenamed = service.ErrRenamed
 	// ErrCannotTell says that the request may be a resend, or another under the same id. See [App.CheckResend].
 	ErrCannotTell = service.ErrCannotTell

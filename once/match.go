@@ -42,3 +42,19 @@ func (p *program[R]) Match(id string, particulars []string) Match {
 	}
 	return MayMatch
 }
+
+// MaxNumbers bounds [App.Numbers]. Any more are overlooked.
+const MaxNumbers = identity.MaxNumbers
+
+func (p *program[R]) Numbers() []string {
+	if p.rules.App.Numbers == nil || p.Plan().Unknown {
+		return nil
+	}
+	defer contain("Numbers", nil)
+	return p.rules.App.Numbers(p.lend())
+}
+
+func (r *rules[R]) AreTwins(some, others []string) bool {
+	defer contain("Twins", nil)
+	return r.App.Twins != nil && r.App.Twins(slices.Clone(some), slices.Clone(others))
+}

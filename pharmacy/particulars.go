@@ -20,10 +20,13 @@ const (
 	drugsParticular = particularCount + 1
 )
 
-// particulars of a movement are what it says of the order that it names.
+// particulars of a movement are what it says of the order that it names. Those of an order have its drug if a twin may need that.
 func (o order) particulars() []string {
 	if o.isMovement() {
 		return allParticulars([]string{o.patient}, Origin{}, "", []string{o.drug})
+	}
+	if len(o.numbers()) > 0 {
+		return allParticulars([]string{o.patient}, o.origin, "", []string{o.drug})
 	}
 	return particulars(o.patient, o.origin)
 }

@@ -153,13 +153,13 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	revision.Wait, revision.SoFar = wait, !c.Counted
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
 	if err != nil {
-		return nil, ExplainChange(err)
+		return nil, explainChange(err)
 	}
 	return ShowPrescription(c.Hospital, c.ID, reading), nil
 }
 
-// ExplainChange returns the error that a door is given for the cell's refusal of a Change.
-func ExplainChange(err error) error {
+// explainChange returns the error that a door is given for the cell's refusal of a Change.
+func explainChange(err error) error {
 	switch conflict, conflicts := errors.AsType[*once.ConflictError](err); {
 	case errors.Is(err, once.ErrTaken):
 		return ErrIsAnOrder

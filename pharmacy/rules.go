@@ -42,7 +42,7 @@ var App = &once.App[order]{
 
 		once.ErrOtherTask:      "the order with that id has another patient or namespace, or another drug, or is another sender's, so nothing was cancelled",
 		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
-		once.ErrRenamed:        "its id was another number of an order from before the upgrade, which may have dispensed: read that record before ordering anew",
+		once.ErrRenamed:        "it shares a number with an order that has another id and may have dispensed: read or cancel that one by its own id, and if it came through the other door, have fhir_order_id choose the same number as HL7's order_id",
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",
 	},
 
@@ -53,6 +53,8 @@ var App = &once.App[order]{
 	CheckResend: refuseNextDose,
 	Match:       matchCancellation,
 	Parents:     order.courses,
+	Numbers:     order.numbers,
+	Twins:       areTwins,
 	Contradict:  areOfTwoOrders,
 	Particulars: order.particulars,
 

@@ -22,7 +22,9 @@ type Withdrawal struct {
 	// KnownAs has an OtherName for each of its other numbers, by which a dose may name its course. OnlyKnownAs has those
 	// of them that no dose shares with its course, as it may a filler's number.
 	KnownAs, OnlyKnownAs []string
-	Why                  string
+	// Numbers are what NumbersOf returns, or nil.
+	Numbers []string
+	Why     string
 	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
 	// same, since nothing is kept for later. But an id that has no order is left free for one.
 	Holds bool
@@ -77,7 +79,7 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 func (w Withdrawal) Generic() once.Withdrawal {
 	return once.Withdrawal{
 		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Particulars: allParticulars(w.Patients, w.Origin, w.Names.WithPatient(w.PatientAliases), w.Drugs),
-		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs,
+		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs, Numbers: w.Numbers,
 	}
 }
 
@@ -89,7 +91,7 @@ func (w Withdrawal) Outcome(order *once.Cancellation, p *Prescription, err error
 	case errors.Is(err, once.ErrTooOld):
 		return Withdrawn{}, ErrForgotten
 	case err != nil:
-		return Withdrawn{}, ExplainChange(err)
+		return Withdrawn{}, tooFarAhead("as_of", err)
 	}
 	withdrawn := Withdrawn{Settled: order == nil || order.Settled, Unknown: order == nil || order.Unknown}
 	if p != nil && p.Unsettled { // If it has no terms, a restore has lost them.

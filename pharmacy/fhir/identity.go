@@ -101,6 +101,9 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, names pharm
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
 	origin.Occurrence = t.Occurrence(t.otherNumbers(own, others))
+	if t.Kind() != intake.Prescription {
+		names = names.WithNumbers(t.keys.present.allNumbers(id, t.Identifier))
+	}
 	if names = names.WithAssigner(assignerNames(own.Assigner)).WithPatient(t.PatientAliases); t.Kind() != intake.PlainDose {
 		return id, origin, names // Its prescription's status stops it.
 	}

@@ -7,6 +7,7 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -44,6 +45,20 @@ func (k key) split(all []r4.Identifier) (own r4.Identifier, others []r4.Identifi
 		return r4.Identifier{}, all, false
 	}
 	return own, others, true
+}
+
+// allNumbers returns nil unless HL7 may take another of the request's numbers for its id.
+func (k key) allNumbers(id string, all []r4.Identifier) []string {
+	if settings.NamesItsNumber(string(k)) {
+		return nil
+	}
+	var others []string
+	for _, identifier := range all {
+		if value := text(identifier.Value); value == idIn(value) { // No HL7 message has a resource's UUID.
+			others = append(others, value)
+		}
+	}
+	return pharmacy.NumbersOf(id, others...)
 }
 
 func (k key) requirement() string {

@@ -80,7 +80,7 @@ func (s *site) readCancellation(o *order) *problem {
 	o.withdrawal = pharmacy.Withdrawal{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
 		Why: whyOf(orc, where, code), Holds: holdsByControl[code],
-		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)), Drugs: r.possibleDrugs(),
+		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)), Drugs: r.possibleDrugs(), Numbers: r.allNumbers(orc),
 	}
 	o.refusal = s.bar(o.Hospital)
 	o.withdrawal.OnlyIfKnown = o.refusal != nil

@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -86,6 +87,14 @@ func (s *site) bar(hospital string) *problem {
 		return errUnlikeFHIR
 	}
 	return nil
+}
+
+// allNumbers returns nil unless the hospital's FHIR key may be another of the order's numbers than its id.
+func (r *reading) allNumbers(orc er7.Segment) []string {
+	if settings.NamesItsNumber(r.site.keys.FHIROrderID(r.order.Hospital)) {
+		return nil
+	}
+	return pharmacy.NumbersOf(r.order.OrderID, valueOf(orc, 2).String(), valueOf(orc, 3).String())
 }
 
 // hospitalIn returns the hospital of a message's orders, or else where each of them gives it.

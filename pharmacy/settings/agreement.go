@@ -88,3 +88,8 @@ func (k *Keys) BarsSite(hospital, facility string, key er7.Path) bool {
 	}
 	return slices.ContainsFunc(all, own.yieldsTo)
 }
+
+// NamesItsNumber reports whether an fhir_order_id says which of an order's numbers it chooses. A system does not, nor does ONLY.
+func NamesItsNumber(fhirOrderID string) bool {
+	return slices.Contains([]string{"", intake.Placer, intake.Filler, Unkeyed}, fhirOrderID)
+}

@@ -243,6 +243,15 @@ func (m *Names) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Numbers) > 0 {
+		for iNdEx := len(m.Numbers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Numbers[iNdEx])
+			copy(dAtA[i:], m.Numbers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Numbers[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.Courses) > 0 {
 		for iNdEx := len(m.Courses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Courses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -491,6 +500,12 @@ func (m *Names) SizeVT() (n int) {
 	if len(m.Courses) > 0 {
 		for _, e := range m.Courses {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Numbers) > 0 {
+		for _, s := range m.Numbers {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1382,6 +1397,42 @@ func (m *Names) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Courses[len(m.Courses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Numbers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Numbers = append(m.Numbers, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -10,13 +10,14 @@ func (e *Engine) takeFirstAgreed(text string) {
 }
 
 // checkReading is for a new task. An override's request was read when its first was admitted.
-func (e *Engine) checkReading(key taskKey, plan *planning.Plan) Refusal {
+func (e *Engine) checkReading(key taskKey, program Program, plan *planning.Plan) Refusal {
 	switch _, isOverride := FirstOf(key.id); {
 	case isOverride, plan.ReadBy == 0:
 		return Accepted
 	case e.agreed.IsMisread(plan.ReadBy):
 		return Misread
-	case e.ages.IsFromBeforeAChange(plan.DatedNS) && len(e.nameEntry(key.tenant, key.id).Bearers) > 0:
+	case e.ages.IsFromBeforeAChange(plan.DatedNS) && len(e.nameEntry(key.tenant, key.id).Bearers) > 0,
+		len(program.Numbers()) > 0 && e.twins(key.tenant, program.Particulars).Find(key.id, program.Numbers()) != nil:
 		return Renamed
 	}
 	return Accepted

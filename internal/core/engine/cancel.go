@@ -35,13 +35,13 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if e.agreed.IsMisread(cancel.ReadBy) {
 		return Receipt{Refusal: Misread}
 	}
-	task := identity.Unbarred(e.cancellable(cancel.Tenant, cancel.Id))
+	task, twins := identity.Unbarred(e.cancellable(cancel.Tenant, cancel.Id)), e.twins(cancel.Tenant, cancel.GetParticulars)
 	change, receipt := e.weigh(cancel.Namesake)
 	number := identity.Number{
 		Task: task, TaskMatch: e.matchOf(task, cancel.Particulars), TookEffect: e.tookEffect(task), Children: e.childrenOf(cancel, task),
 		MayBeForgotten: cancel.DatedNs != 0 && e.ages.MayBeForgotten(cancel.Tenant, cancel.DatedNs),
 		HasBearers:     len(e.nameEntry(cancel.Tenant, SendersID(cancel.Id)).Bearers) > 0,
-		HasDocket:      change.Was != "", DocketMatch: change.Match,
+		HasDocket:      change.Was != "", DocketMatch: change.Match, Twin: twins.Find(cancel.Id, cancel.Numbers),
 		OneSubject: change.Was != "" && task.Request != nil && change.IsAbout(programOf(e.rules, task).Plan().Subject),
 	}
 	meaning := number.Resolve(cancel)
@@ -57,6 +57,9 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		task, stored := e.stop(task, cancel)
 		if !stored || !e.keepForChildren(cancel, task, number.Children.Names) {
 			return Receipt{Refusal: Moving}
+		}
+		if task.Request == nil && e.homes.Stage(cancel.Tenant) != wire.Move_FROZEN {
+			twins.List(cancel.Id, cancel.Numbers)
 		}
 		for _, id := range number.Children.Meant {
 			if child := e.named(taskKey{cancel.Tenant, id}); child.exists() {
@@ -74,7 +77,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	return receipt
 }
 
-var objections = [...]Refusal{identity.OtherTask: OtherTask, identity.NoTask: NoTask, identity.TooOld: TooOld, identity.Ambiguous: CannotTell}
+var objections = [...]Refusal{identity.OtherTask: OtherTask, identity.HasTwin: Renamed, identity.NoTask: NoTask, identity.TooOld: TooOld, identity.Ambiguous: CannotTell}
 
 // stop returns the task as the cancellation leaves it. It reports false if a move would miss that.
 func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, stored bool) {

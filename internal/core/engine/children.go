@@ -12,8 +12,8 @@ import (
 // A cancellation of a parent's id stops its children too, whichever comes first. So its name's entry lists them.
 // A parent may have other names, which its cancellation brings. They find only its children.
 
-// MaxParents bounds those of a request, and maxChildren those that one parent has in flight.
-const MaxParents, maxChildren = 32, 256
+// MaxParents bounds those of a request.
+const MaxParents = 32
 
 // cancellationOfParents returns nil unless one of a new request's parents has been cancelled for good.
 func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Signature {
@@ -60,13 +60,9 @@ func (e *Engine) keepForChildren(cancel *wire.Cancel, task *wire.Task, names []s
 func (e *Engine) joinParents(key taskKey, parents []string) bool {
 	entries := make([]*wire.NameEntry, len(parents))
 	for i, parent := range parents {
-		entry := e.nameEntry(key.tenant, parent)
-		entry.Children = slices.DeleteFunc(entry.Children, func(id string) bool { return !e.IsRunning(key.tenant, id) })
-		if len(entry.Children) == maxChildren {
+		if entries[i] = e.nameEntry(key.tenant, parent); !identity.Join(entries[i], key.id, func(id string) bool { return e.IsRunning(key.tenant, id) }) {
 			return false
 		}
-		entry.Children = append(entry.Children, key.id)
-		entries[i] = entry
 	}
 	for i, parent := range parents {
 		e.fileNameEntry(key.tenant, parent, entries[i])

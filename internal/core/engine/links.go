@@ -7,7 +7,6 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/identity"
-	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
@@ -37,26 +36,12 @@ func isBySubject(rules Rules, claim planning.Claim) bool {
 	return claim.History && slices.Contains(rules.BySubject(), claim.State)
 }
 
-func underEach(ids []string, claim planning.Claim) (claims []planning.Claim) {
-	for _, claim.Key = range ids {
-		claims = append(claims, claim)
-	}
-	return claims
-}
-
-func historyKeys(tenant string, claims []planning.Claim) (keys []string) {
-	for _, claim := range claims {
-		keys = append(keys, ondisk.HistoryKey(tenant, claim))
-	}
-	return keys
-}
-
 // linkedClaims returns the same claim under each of the subject's other ids.
 func (t liveTask) linkedClaims(index int) []planning.Claim {
 	if !t.hasRare || !isBySubject(t.engine.rules, t.plannedClaim(index)) || t.plannedClaim(index).Key != t.subject() {
 		return nil
 	}
-	return underEach(t.Subject().GetLinked(), t.plannedClaim(index))
+	return planning.UnderEach(t.Subject().GetLinked(), t.plannedClaim(index))
 }
 
 // linkedNow is linkedClaims for a client.
@@ -64,7 +49,7 @@ func (e *Engine) linkedNow(tenant string, claim planning.Claim) []planning.Claim
 	if !isBySubject(e.rules, claim) {
 		return nil
 	}
-	return underEach(e.subjects.Standing(tenant, claim.Key).GetLinked(), claim)
+	return planning.UnderEach(e.subjects.Standing(tenant, claim.Key).GetLinked(), claim)
 }
 
 // behindLinked is behind for the lanes that the task is not in.
@@ -120,7 +105,7 @@ func (e *Engine) readersOf(tenant string, claim planning.Claim) []liveTask {
 // tasksAbout returns, in order of admission, the readers of the histories of those ids.
 func (e *Engine) tasksAbout(tenant string, ids []string) (tasks []liveTask) {
 	for _, state := range e.rules.BySubject() {
-		for _, claim := range underEach(ids, planning.Claim{State: state, History: true}) {
+		for _, claim := range planning.UnderEach(ids, planning.Claim{State: state, History: true}) {
 			tasks = append(tasks, e.readersOf(tenant, claim)...)
 		}
 	}

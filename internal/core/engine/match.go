@@ -39,3 +39,13 @@ func (e *Engine) contestFor(tenant, id string, task *wire.Task, rivals []*wire.S
 	}
 	return identity.Contest{ID: id, Sendings: requests[len(rivals):], Rivals: requests[:len(rivals)]}
 }
+
+// twins looks for those of a message with these particulars.
+func (e *Engine) twins(tenant string, particulars func() []string) identity.Twins {
+	return identity.Twins{
+		Entry: func(name string) *wire.NameEntry { return e.nameEntry(tenant, name) },
+		File:  func(name string, entry *wire.NameEntry) { e.fileNameEntry(tenant, name, entry) },
+		Under: func(id string) *wire.Task { return e.cancellable(tenant, id) },
+		Agree: func(other *wire.Task) bool { return e.rules.AreTwins(particulars(), particularsOf(e.rules, other)) },
+	}
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
@@ -21,11 +22,8 @@ func (e *Engine) mayRepeatLapsed(at ondisk.Stored, plan *planning.Plan) bool {
 	return plan.DatedNS <= ondisk.DateMS(e.state.Settings, record, program.Plan())*ondisk.NsPerMS
 }
 
-// A renewal reaches a little ahead, so that a sender which keeps repeating itself takes few slots.
-const maxRenewalLeadMS, renewalsPerRetention = 60_000, 1000
-
 // renewCancellation lets the answer to a repeated cancellation speak for a retention of its own.
 func (e *Engine) renewCancellation(key taskKey, record *wire.Task) {
-	record.KeptFromMs = e.state.NowMs + min(maxRenewalLeadMS, e.state.Settings.GetRetentionMs()/renewalsPerRetention)
+	record.KeptFromMs = identity.RenewedMS(e.state.NowMs, e.state.Settings.GetRetentionMs())
 	e.refile(key, record, programOf(e.rules, record))
 }

@@ -1602,6 +1602,8 @@ type Cancel struct {
 	KnownAs []string `protobuf:"bytes,118,rep,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	// Those of them that its id can't share with a parent.
 	OnlyKnownAs []string `protobuf:"bytes,603,rep,name=only_known_as,json=onlyKnownAs,proto3" json:"only_known_as,omitempty"`
+	// All of its message's numbers, if another door may take one of them for the id.
+	Numbers []string `protobuf:"bytes,604,rep,name=numbers,proto3" json:"numbers,omitempty"`
 	// What it does to the docket whose key is its id, if it means that one. See engine/identity.
 	Namesake *Revise `protobuf:"bytes,600,opt,name=namesake,proto3" json:"namesake,omitempty"`
 	// Its message does not say that it is a task's.
@@ -1722,6 +1724,13 @@ func (x *Cancel) GetKnownAs() []string {
 func (x *Cancel) GetOnlyKnownAs() []string {
 	if x != nil {
 		return x.OnlyKnownAs
+	}
+	return nil
+}
+
+func (x *Cancel) GetNumbers() []string {
+	if x != nil {
+		return x.Numbers
 	}
 	return nil
 }
@@ -3118,7 +3127,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\xaf\x03\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\xca\x03\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -3131,7 +3140,8 @@ const file_log_proto_rawDesc = "" +
 	"\bdated_ns\x18t \x01(\x03R\adatedNs\x12\x17\n" +
 	"\aread_by\x18u \x01(\aR\x06readBy\x12\x19\n" +
 	"\bknown_as\x18v \x03(\tR\aknownAs\x12#\n" +
-	"\ronly_known_as\x18\xdb\x04 \x03(\tR\vonlyKnownAs\x12,\n" +
+	"\ronly_known_as\x18\xdb\x04 \x03(\tR\vonlyKnownAs\x12\x19\n" +
+	"\anumbers\x18\xdc\x04 \x03(\tR\anumbers\x12,\n" +
 	"\bnamesake\x18\xd8\x04 \x01(\v2\x0f.unidose.ReviseR\bnamesake\x12\"\n" +
 	"\fdocket_first\x18\xd9\x04 \x01(\bR\vdocketFirst\x12\x1f\n" +
 	"\x03bar\x18\xda\x04 \x01(\v2\f.unidose.BarR\x03barJ\x04\b\a\x10\b\"O\n" +

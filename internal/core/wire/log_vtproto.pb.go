@@ -1244,6 +1244,15 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 			return false
 		}
 	}
+	if len(this.Numbers) != len(that.Numbers) {
+		return false
+	}
+	for i, vx := range this.Numbers {
+		vy := that.Numbers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3174,6 +3183,17 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Numbers) > 0 {
+		for iNdEx := len(m.Numbers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Numbers[iNdEx])
+			copy(dAtA[i:], m.Numbers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Numbers[iNdEx])))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.OnlyKnownAs) > 0 {
 		for iNdEx := len(m.OnlyKnownAs) - 1; iNdEx >= 0; iNdEx-- {
@@ -5231,6 +5251,12 @@ func (m *Cancel) SizeVT() (n int) {
 	}
 	if len(m.OnlyKnownAs) > 0 {
 		for _, s := range m.OnlyKnownAs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Numbers) > 0 {
+		for _, s := range m.Numbers {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -9529,6 +9555,38 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OnlyKnownAs = append(m.OnlyKnownAs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 604:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Numbers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Numbers = append(m.Numbers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2671,7 +2671,9 @@ type NameEntry struct {
 	// A replay has seen a call of a fact with this id, which the cell had forgotten.
 	LostFact bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
 	// The latest cancellations of ids that were known by the name, and that came too late for their own tasks.
-	Late          []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
+	Late []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
+	// The latest ids whose messages had the name as another number. See engine/identity.
+	Twins         []string `protobuf:"bytes,601,rep,name=twins,proto3" json:"twins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2751,6 +2753,13 @@ func (x *NameEntry) GetLostFact() bool {
 func (x *NameEntry) GetLate() []*Late {
 	if x != nil {
 		return x.Late
+	}
+	return nil
+}
+
+func (x *NameEntry) GetTwins() []string {
+	if x != nil {
+		return x.Twins
 	}
 	return nil
 }
@@ -4563,7 +4572,7 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\x88\x02\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\x9f\x02\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
@@ -4572,7 +4581,8 @@ const file_state_proto_rawDesc = "" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
 	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\x1c\n" +
 	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x12\"\n" +
-	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
+	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04late\x12\x15\n" +
+	"\x05twins\x18\xd9\x04 \x03(\tR\x05twinsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
 	"\x04Late\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\fcancellation\x18\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12 \n" +

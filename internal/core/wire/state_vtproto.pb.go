@@ -1240,6 +1240,15 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			}
 		}
 	}
+	if len(this.Twins) != len(that.Twins) {
+		return false
+	}
+	for i, vx := range this.Twins {
+		vy := that.Twins[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.LostFact != that.LostFact {
 		return false
 	}
@@ -4128,6 +4137,17 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Twins) > 0 {
+		for iNdEx := len(m.Twins) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Twins[iNdEx])
+			copy(dAtA[i:], m.Twins[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Twins[iNdEx])))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.Late) > 0 {
 		for iNdEx := len(m.Late) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Late[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6503,6 +6523,12 @@ func (m *NameEntry) SizeVT() (n int) {
 	if len(m.Late) > 0 {
 		for _, e := range m.Late {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Twins) > 0 {
+		for _, s := range m.Twins {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -13953,6 +13979,38 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Twins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Twins = append(m.Twins, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 1412:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostFact", wireType)
@@ -19456,6 +19514,42 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Late[len(m.Late)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Twins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Twins = append(m.Twins, stringValue)
 			iNdEx = postIndex
 		case 1412:
 			if wireType != 0 {

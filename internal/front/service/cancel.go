@@ -71,6 +71,7 @@ type Withdrawal struct {
 	Dated                time.Time
 	ReadBy               uint32
 	KnownAs, OnlyKnownAs []string
+	Numbers              []string
 }
 
 // Withdraw is Cancel for such a door. It looks at no docket.
@@ -130,7 +131,7 @@ func (s Service) withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 func (w Withdrawal) Command(grant access.Grant) *wire.Cancel {
 	cancel := &wire.Cancel{
 		Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why,
-		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs,
+		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs, Numbers: w.Numbers,
 	}
 	if !w.Dated.IsZero() {
 		cancel.DatedNs = max(1, int64(w.Dated.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would wrap round.

@@ -58,6 +58,12 @@ func IsRepeat(task *wire.Task, cancel *wire.Cancel, nowMS int64) bool {
 	return task.EndedMs == 0 || ondisk.KeptFromMS(task) >= nowMS
 }
 
+// RenewedMS returns when the retention of a repeated cancellation begins. That is a little ahead, so that a sender which keeps repeating itself takes few slots.
+func RenewedMS(nowMS, retentionMS int64) int64 {
+	const maxLeadMS, renewalsPerRetention = 60_000, 1000
+	return nowMS + min(maxLeadMS, retentionMS/renewalsPerRetention)
+}
+
 // StopsChildren reports whether a task's cancellation, which may be nil, is a sender's own and for good.
 func StopsChildren(cancellation *wire.Signature) bool {
 	return cancellation != nil && !cancellation.Holds && len(cancellation.Bars) == 0

@@ -49,3 +49,12 @@ func LateParents(entry *wire.NameEntry) (parents []*wire.Task) {
 	}
 	return parents
 }
+
+// maxChildren bounds those that one parent has in flight.
+const maxChildren = 256
+
+// Join lists a child in its parent's entry, in place of those that have ended. It reports false if there is no room.
+func Join(entry *wire.NameEntry, id string, isRunning func(id string) bool) bool {
+	entry.Children = append(slices.DeleteFunc(entry.Children, func(child string) bool { return !isRunning(child) }), id)
+	return len(entry.Children) <= maxChildren
+}

@@ -1,6 +1,9 @@
 package identity
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Senders may number dockets as they do tasks, so one id may be a task's, a docket's, or both, and for two subjects.
 // The rule: a message means a task or a docket only if its particulars fit that one. Resolve decides it once, before
@@ -17,6 +20,8 @@ type Number struct {
 	Children   Family
 	// MayBeForgotten says that a task of the message's date may have expired, and HasBearers that the id is another name of some task.
 	MayBeForgotten, HasBearers bool
+	// Twin is nil unless the message has one.
+	Twin *wire.Task
 	// HasDocket says that one with the id is about a subject. OneSubject says that the task is about the same.
 	HasDocket, OneSubject bool
 	DocketMatch           Match
@@ -48,6 +53,8 @@ const (
 	// NoTask and TooOld: the id has no task, and an answer could hide one that has run or will.
 	NoTask
 	TooOld
+	// HasTwin: the id has no task, and another door may have placed the one that is meant under another id.
+	HasTwin
 	// Ambiguous: the message fits a task and a docket equally well, and those are about two subjects.
 	Ambiguous
 )
@@ -102,6 +109,8 @@ func (n Number) objection(cancel *wire.Cancel) Objection {
 		return NoObjection
 	case n.Children.OthersRun:
 		return OtherTask
+	case n.Twin != nil && n.Twin.Request != nil && n.Twin.Result != planning.Failed:
+		return HasTwin
 	case n.MayBeForgotten:
 		return TooOld
 	case cancel.OnlyIfKnown && !isRepeat, cancel.ReadBy != 0 && n.HasBearers:
@@ -116,7 +125,7 @@ func (n Number) mayAwaitDocket(cancel *wire.Cancel, objection Objection) bool {
 	if n.Task.Request != nil || n.Children.OthersRun || cancel.OnlyIfKnown {
 		return false
 	}
-	return objection != NoTask || cancel.Holds
+	return objection != HasTwin && (objection != NoTask || cancel.Holds)
 }
 
 // An Arrival is what the rules are told of a new fact, so that they can decide once what its id names.

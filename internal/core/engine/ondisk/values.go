@@ -70,3 +70,11 @@ func EntriesOf(history []byte, fail func(error)) []Entry {
 	}
 	return entries
 }
+
+// HistoryKeys returns that of each claim.
+func HistoryKeys(tenant string, claims []planning.Claim) (keys []string) {
+	for _, claim := range claims {
+		keys = append(keys, HistoryKey(tenant, claim))
+	}
+	return keys
+}

@@ -70,3 +70,11 @@ type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 
 // ReasonCancelled is the reason of a task that failed because it was cancelled.
 const ReasonCancelled = "cancelled"
+
+// UnderEach returns the claim with each of those keys.
+func UnderEach(keys []string, claim Claim) (claims []Claim) {
+	for _, claim.Key = range keys {
+		claims = append(claims, claim)
+	}
+	return claims
+}
