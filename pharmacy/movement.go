@@ -76,8 +76,11 @@ func (m movement) isResentBy(other movement) bool {
 func receive(o *order, arrival once.Arrival[order]) {
 	m, ids := o.asMovement(), append([]string{o.patient}, arrival.Subject.Linked...)
 	m.MayRepeat, m.LatestDoseMs = arrival.MayRepeat, max(1, m.happenedAt().UnixMilli())
-	if !m.MayRepeat { // The cabinet's clock may be behind the cell's.
+	switch {
+	case !m.MayRepeat: // The cabinet's clock may be behind the cell's.
 		m.LatestDoseMs += arrival.Ahead.Milliseconds()
+	case m.happenedAt().Nanosecond() == 0: // A time with no fraction stands for its whole second.
+		m.LatestDoseMs += min(time.Second-time.Millisecond, arrival.Ahead).Milliseconds()
 	}
 	switch named := arrival.Named; {
 	case named == nil:
@@ -159,6 +162,10 @@ func (m movement) record(t *once.Task) error {
 	if err != nil {
 		return err
 	}
+	isRepeat, err := m.isRepeat(t, named)
+	if err != nil {
+		return err
+	}
 
 	// 2. What does it do to the patient's doses?
 	effect, problem, course := NoEffect, m.misfitTo(t, named), ""
@@ -166,9 +173,13 @@ func (m movement) record(t *once.Task) error {
 		named, problem, err = m.latestDose(t)
 	}
 	switch {
+	case isRepeat:
+		problem = ""
 	case m.Kind == Taken && problem == "" && m.isVeryDose(named):
 		effect, course, named.account.Reported = SameDose, named.prescription, true
+		m.markAccount(t, named)
 		named.save(t)
+		err = m.markCourseOfOrder(t)
 	case m.Kind == Taken:
 		effect, problem = NewDose, ""
 		course, err = m.addDose(t)
@@ -327,6 +338,8 @@ func (m movement) misfitTo(t *once.Task, named *pastDose) string {
 	case named.chartedDrug() != m.chartedDrug(),
 		named.patient != m.patient && !(slices.Contains(t.Subject().Linked, named.patient) && slices.Contains(m.Patients, named.patient)):
 		return otherDose
+	case m.Kind != Taken && m.isResolved() && named.at.UnixMilli() > m.LatestDoseMs: // That dose had not left yet.
+		return unknownDose
 	case m.Kind != Taken && m.quantity > named.left():
 		return overdrawnDose
 	}
@@ -352,6 +365,7 @@ func (m movement) addDose(t *once.Task) (id string, _ error) {
 		c.add(m.happenedAt())
 	}
 	c.list(dose, t.AdmittedAt())
+	m.markCourse(t, c)
 	prescriptions.SetTally(t, m.course(), c.Filed, c.Tally)
 	return m.course(), nil
 }
@@ -368,6 +382,7 @@ func (m movement) takeOff(t *once.Task, named *pastDose) (err error) {
 		isWhollyOff = listed.Off == listed.Quantity
 	} else {
 		named.account.Off += m.quantity
+		m.markAccount(t, named)
 		named.save(t)
 		isWhollyOff = named.left() == 0
 	}
