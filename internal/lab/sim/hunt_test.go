@@ -82,10 +82,13 @@ func workloadFor(bug string) *workload.Workload {
 	if strings.HasPrefix(bug, onAWard) {
 		return auditedTwice(pharmacysim.Ward)
 	}
+	if strings.HasPrefix(bug, amongNumbers) {
+		return auditedTwice(pharmacysim.Numbers)
+	}
 	return pharmacysim.Workload
 }
 
-const onAWard = "on a ward, "
+const onAWard, amongNumbers = "on a ward, ", "among shared numbers, "
 
 func lacksLogs(s setup) bool { return s.without != 0 }
 
