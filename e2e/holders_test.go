@@ -92,6 +92,7 @@ func TestASpareKeepsADivergedDiskAndOneThatWasSetAside(t *testing.T) {
 		}
 		return nil
 	})
+	c.awaitStatus("a3, in zone z2, is a spare, and has patient data in a folder named damaged")
 	for _, path := range append(kept, filepath.Join(c.member("a1").Data, "log")) {
 		_, err := os.Stat(path)
 		must(t, err)

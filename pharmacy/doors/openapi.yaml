@@ -1818,6 +1818,7 @@ components:
         irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
         disk_full: {type: boolean, description: "A spare has no room to spare, and so takes no name."}
         awaits_spares: {type: array, items: {type: string}, description: "The silent spares that a cell which has lost three disks must hear before it goes on."}
+        keeps_damaged_disk: {type: boolean, description: "A spare has a disk that was set aside, which only an operator deletes."}
         keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}

@@ -19,6 +19,8 @@ type Spares struct {
 	Awaited []string `json:"awaits_spares,omitempty"`
 	// Keeps is the name whose disk a spare has yet to erase.
 	Keeps string `json:"keeps_disk_of,omitempty"`
+	// KeepsDamaged says that a spare has a disk which was set aside.
+	KeepsDamaged bool `json:"keeps_damaged_disk,omitempty"`
 	// DiskFull says that a spare has no room to take a name.
 	DiskFull bool `json:"disk_full,omitempty"`
 }

@@ -133,11 +133,25 @@ func (p *Post) findDisk(cell *config.Cell) error {
 	case id == 0, id == p.id:
 		return nil
 	}
-	if p.disk, err = store.Leftover(p.folder(id)); err != nil {
-		slog.Error("could not read the disk of a name that is now another machine's", "error", err)
-	}
 	p.disk.Name = id
+	if err := p.readDisk(); err != nil {
+		slog.Error("could not read the disk of a name that is now another machine's, and keeps it", "error", err)
+	}
 	return nil
+}
+
+// readDisk does nothing once it has succeeded, or has found the disk damaged.
+func (p *Post) readDisk() error {
+	if p.disk.Name == 0 || p.disk != (succession.Disk{Name: p.disk.Name}) {
+		return nil
+	}
+	disk, err := store.Leftover(p.folder(p.disk.Name))
+	if disk.Name = p.disk.Name; disk.Damaged {
+		slog.Warn("the disk of a name that is now another machine's is damaged", "error", err)
+		err = nil
+	}
+	p.disk = disk
+	return err
 }
 
 // keep writes the cell's latest holders to the disk, and does what follows from them.
@@ -178,7 +192,8 @@ func (p *Post) takeUp() error {
 		p.endTerm()
 		return nil
 	}
-	return p.settle(seating, p.heard())
+	unread := p.readDisk()
+	return errors.Join(unread, p.settle(seating, p.heard()))
 }
 
 func (p *Post) write(seating succession.Seating) error {
@@ -290,6 +305,7 @@ func (p *Post) Describe() *health.Spares {
 	cell, _ := p.Began.HeldBy(p.Machine.Name)
 	word := p.Word()
 	spares := &health.Spares{Machine: p.Machine.Name, Holders: health.DescribeHolders(cell.Seated(word.Holders).Seating()), DiskFull: p.isFull()}
+	spares.KeepsDamaged = (&store.Store{Options: store.Options{Dir: p.Machine.Data}}).KeepsDamaged()
 	if word.Only != 0 {
 		spares.Keeps = cell.Replicas[word.Only-1].Name
 	}

@@ -61,6 +61,8 @@ func describeMachine(r survey.Report, versions *survey.Versions) string {
 		return "is a spare, but takes no name until you make room on its disk"
 	case r.Spares.Keeps != "":
 		return fmt.Sprintf("is a spare, and keeps its disk of %s until a successor has all that is on it, or you empty its folder", r.Spares.Keeps)
+	case r.Spares.KeepsDamaged:
+		return "is a spare, and has patient data in a folder named damaged, which is yours to delete"
 	}
 	return "is a spare"
 }
