@@ -47,3 +47,7 @@ The model left out hearing, lost disks and restores, and the simulator never gav
 
 Rule 6 sees only disks that are known to be lost, and waits only for the file's spares. It misses old copies after a reboot, and first machines that have taken another name.
 Stale machines can then still form a cell while they hear none of the true holders. The shims fence it, unless all of their disks are lost too.
+
+A cell that loses two machines while a spare catches up still stops ([K9](test-of-healing.md#the-cell-that-stops-while-a-spare-catches-up)). No cure was built. To catch up first would not be enough by itself, since the spare must also count from the entry that gives it the name, with no commit of its own.
+It could then vote in a term in which the old holder has voted too. So a candidate would have to ignore that name while the handover is in its log, and stand down when it hears of one. The spare would have to prove that it has promised nothing yet, and claim its life from two peers.
+Each of those changes `rejoin.pml` or `lives.pml`, and a mistake would lose data, where today's stop loses none.
