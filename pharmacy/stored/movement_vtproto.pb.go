@@ -5,6 +5,7 @@
 package stored
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -54,6 +55,30 @@ func (m *Movement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if len(m.Linked) > 0 {
+		for iNdEx := len(m.Linked) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Linked[iNdEx])
+			copy(dAtA[i:], m.Linked[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Linked[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if m.LatestDoseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestDoseMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsAnothers {
+		i--
+		if m.IsAnothers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MayRepeat {
 		i--
@@ -130,6 +155,24 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkedOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedOff))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.Movements) > 0 {
+		for iNdEx := len(m.Movements) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Movements[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Movements)*4))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Reported {
 		i--
 		if m.Reported {
@@ -184,6 +227,18 @@ func (m *Movement) SizeVT() (n int) {
 	if m.MayRepeat {
 		n += 2
 	}
+	if m.IsAnothers {
+		n += 2
+	}
+	if m.LatestDoseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestDoseMs))
+	}
+	if len(m.Linked) > 0 {
+		for _, s := range m.Linked {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Patients) > 0 {
 		for _, s := range m.Patients {
 			l = len(s)
@@ -208,6 +263,12 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.Reported {
 		n += 2
+	}
+	if len(m.Movements) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Movements)*4)) + len(m.Movements)*4
+	}
+	if m.MarkedOff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarkedOff))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -442,6 +503,81 @@ func (m *Movement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnothers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnothers = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestDoseMs", wireType)
+			}
+			m.LatestDoseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestDoseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Linked", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Linked = append(m.Linked, stringValue)
+			iNdEx = postIndex
 		case 660:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Patients", wireType)
@@ -587,6 +723,77 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reported = bool(v != 0)
+		case 1410:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Movements = append(m.Movements, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Movements) == 0 {
+					m.Movements = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Movements = append(m.Movements, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Movements", wireType)
+			}
+		case 1411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedOff", wireType)
+			}
+			m.MarkedOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkedOff |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func (x Status_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Kind.Descriptor instead.
 func (Status_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3, 0}
+	return file_prescription_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Prescription is what its senders have said. A change has only one of the two parts.
@@ -85,9 +85,13 @@ type Prescription struct {
 	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
 	// Whether a discharge had stopped it when its terms last came.
 	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
-	// Only a change has these: see pharmacy.Change.
-	Patients         []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
-	OnlyIfPrescribed bool     `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
+	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
+	// Until it has terms, the statuses whose messages said whose they are.
+	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
+	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	MustResume       bool       `protobuf:"varint,603,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -164,9 +168,23 @@ func (x *Prescription) GetDischarged() bool {
 	return false
 }
 
-func (x *Prescription) GetPatients() []string {
+func (x *Prescription) GetSenders() []*Mention {
 	if x != nil {
-		return x.Patients
+		return x.Senders
+	}
+	return nil
+}
+
+func (x *Prescription) GetEarly() []*Mention {
+	if x != nil {
+		return x.Early
+	}
+	return nil
+}
+
+func (x *Prescription) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
 	}
 	return nil
 }
@@ -176,6 +194,66 @@ func (x *Prescription) GetOnlyIfPrescribed() bool {
 		return x.OnlyIfPrescribed
 	}
 	return false
+}
+
+func (x *Prescription) GetMustResume() bool {
+	if x != nil {
+		return x.MustResume
+	}
+	return false
+}
+
+// Mention is what one message has said of whose prescription it means.
+type Mention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Status        *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mention) Reset() {
+	*x = Mention{}
+	mi := &file_prescription_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mention) ProtoMessage() {}
+
+func (x *Mention) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mention.ProtoReflect.Descriptor instead.
+func (*Mention) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mention) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+func (x *Mention) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
 }
 
 // pharmacy.Terms explains these.
@@ -197,7 +275,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +287,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +300,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{1}
+	return file_prescription_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Terms) GetPatient() string {
@@ -307,7 +385,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +397,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +410,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2}
+	return file_prescription_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Written) GetVisit() string {
@@ -367,7 +445,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +457,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +470,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3}
+	return file_prescription_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Status) GetKind() Status_Kind {
@@ -427,7 +505,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +517,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +530,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4}
+	return file_prescription_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Moment) GetText() string {
@@ -476,14 +554,20 @@ type Course struct {
 	// When the latest few were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
-	Accepted      []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	// pharmacy/coursedoses.go explains these.
+	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
+	// How many doses have come off and left their times.
+	Doubted int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
+	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_prescription_proto_msgTypes[5]
+	mi := &file_prescription_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +579,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[5]
+	mi := &file_prescription_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +592,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{5}
+	return file_prescription_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Course) GetDoses() int64 {
@@ -532,11 +616,153 @@ func (x *Course) GetAccepted() []string {
 	return nil
 }
 
+func (x *Course) GetListed() []*Listed {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Course) GetDoubted() int64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return 0
+}
+
+func (x *Course) GetRemovals() []uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+// Listed is one dose of a course.
+type Listed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When its task was admitted, and when it began to count.
+	AdmittedMs int64 `protobuf:"varint,2,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	AtMs       int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Quantity   int64 `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// How much has come off it, and how much of that by the movements that named only the prescription.
+	Off       int64    `protobuf:"varint,5,opt,name=off,proto3" json:"off,omitempty"`
+	Unnamed   int64    `protobuf:"varint,6,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Movements []string `protobuf:"bytes,7,rep,name=movements,proto3" json:"movements,omitempty"`
+	// One of those may have meant another dose.
+	InDoubt bool `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Only a removal that waits for the terms has these.
+	Patient       string `protobuf:"bytes,9,opt,name=patient,proto3" json:"patient,omitempty"`
+	Drug          string `protobuf:"bytes,10,opt,name=drug,proto3" json:"drug,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listed) Reset() {
+	*x = Listed{}
+	mi := &file_prescription_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listed) ProtoMessage() {}
+
+func (x *Listed) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listed.ProtoReflect.Descriptor instead.
+func (*Listed) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Listed) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Listed) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
+func (x *Listed) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Listed) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Listed) GetOff() int64 {
+	if x != nil {
+		return x.Off
+	}
+	return 0
+}
+
+func (x *Listed) GetUnnamed() int64 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return 0
+}
+
+func (x *Listed) GetMovements() []string {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *Listed) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Listed) GetPatient() string {
+	if x != nil {
+		return x.Patient
+	}
+	return ""
+}
+
+func (x *Listed) GetDrug() string {
+	if x != nil {
+		return x.Drug
+	}
+	return ""
+}
+
 var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\xc1\x02\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xc9\x03\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -545,9 +771,16 @@ const file_prescription_proto_rawDesc = "" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12\x1b\n" +
-	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\x12-\n" +
-	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\xa9\x02\n" +
+	"discharged\x12,\n" +
+	"\asenders\x18\xd8\x04 \x03(\v2\x11.pharmacy.MentionR\asenders\x12(\n" +
+	"\x05early\x18\xd9\x04 \x03(\v2\x11.pharmacy.MentionR\x05early\x12!\n" +
+	"\vparticulars\x18\xda\x04 \x03(\tR\vparticulars\x12-\n" +
+	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\x12 \n" +
+	"\vmust_resume\x18\xdb\x04 \x01(\bR\n" +
+	"mustResumeJ\x06\b\xa6\x04\x10\xa7\x04\"U\n" +
+	"\aMention\x12 \n" +
+	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\xa9\x02\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -574,11 +807,27 @@ const file_prescription_proto_rawDesc = "" +
 	"\aSTOPPED\x10\x02\",\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"W\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\xb8\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
-	"\baccepted\x18\x03 \x03(\tR\bacceptedB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
+	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\x03R\adoubted\x12\x1b\n" +
+	"\bremovals\x18\x82\v \x03(\aR\bremovals\"\xfd\x01\n" +
+	"\x06Listed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +
+	"admittedMs\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x1a\n" +
+	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x10\n" +
+	"\x03off\x18\x05 \x01(\x03R\x03off\x12\x18\n" +
+	"\aunnamed\x18\x06 \x01(\x03R\aunnamed\x12\x1c\n" +
+	"\tmovements\x18\a \x03(\tR\tmovements\x12\x19\n" +
+	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x18\n" +
+	"\apatient\x18\t \x01(\tR\apatient\x12\x12\n" +
+	"\x04drug\x18\n" +
+	" \x01(\tR\x04drugB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (
 	file_prescription_proto_rawDescOnce sync.Once
@@ -593,30 +842,36 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
-	(*Terms)(nil),        // 2: pharmacy.Terms
-	(*Written)(nil),      // 3: pharmacy.Written
-	(*Status)(nil),       // 4: pharmacy.Status
-	(*Moment)(nil),       // 5: pharmacy.Moment
-	(*Course)(nil),       // 6: pharmacy.Course
+	(*Mention)(nil),      // 2: pharmacy.Mention
+	(*Terms)(nil),        // 3: pharmacy.Terms
+	(*Written)(nil),      // 4: pharmacy.Written
+	(*Status)(nil),       // 5: pharmacy.Status
+	(*Moment)(nil),       // 6: pharmacy.Moment
+	(*Course)(nil),       // 7: pharmacy.Course
+	(*Listed)(nil),       // 8: pharmacy.Listed
 }
 var file_prescription_proto_depIdxs = []int32{
-	2, // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
-	4, // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
-	3, // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
-	5, // 3: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	5, // 4: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	5, // 5: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0, // 6: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	5, // 7: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
+	5,  // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
+	4,  // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
+	2,  // 3: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
+	2,  // 4: pharmacy.Prescription.early:type_name -> pharmacy.Mention
+	5,  // 5: pharmacy.Mention.status:type_name -> pharmacy.Status
+	6,  // 6: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	6,  // 7: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	6,  // 8: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0,  // 9: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	6,  // 10: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	8,  // 11: pharmacy.Course.listed:type_name -> pharmacy.Listed
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -630,7 +885,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

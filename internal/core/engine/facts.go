@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/waiting"
@@ -31,15 +32,15 @@ func (e *Engine) receiveFact(tenant, id string, at ondisk.Stored, program Progra
 	}
 	wasLogged := e.ages.LostUntilMS(tenant) != 0 && e.nameEntry(tenant, id).LostFact // That holds whatever its date.
 	mayRepeat := wasLogged || e.ages.MayRepeatFact(tenant, plan.Undated, plan.DatedNS) || e.mayRepeatLapsed(at, plan)
-	return program.Receive(named.Request, mayRepeat)
+	return program.Receive(identity.Arrival{Named: named.Request, MayRepeat: mayRepeat, Subject: e.subjects.Standing(tenant, plan.Subject), AheadMS: e.state.Settings.GetAheadMs()})
 }
 
 // beginFact ends its admission.
-func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan) {
+func (t liveTask) beginFact(admit *wire.Admit, plan *planning.Plan, particulars []string) {
 	t.takePosition()
 	t.Committed = true
 	if e := t.engine; plan.Supersedes && plan.Names != "" && !callid.IsFact(plan.Names) {
-		e.stop(e.cancellable(admit.Tenant, strings.Clone(plan.Names)), &wire.Cancel{By: admit.By, Door: admit.Door, Why: admit.Id + " has taken its place"})
+		e.stop(e.cancellable(admit.Tenant, strings.Clone(plan.Names)), identity.Bar(admit.By, admit.Door, admit.Id, particulars))
 	}
 }
 
