@@ -59,19 +59,27 @@ func TestAMachineOfTheLostTimeMovesNoNameAndKeepsItsDisk(t *testing.T) {
 
 	c.kill("a-spare1", "a2", "a3", "a4", "a5")
 	must(t, os.RemoveAll(c.deployment.MarkerDir))
-	c.putBackDisks(old, replicas...)
-	c.restart(replicas...)
+	c.putBackDisks(old, replicas[:4]...)
+	c.restart(replicas[:4]...)
+	c.vouch(replicas[:4]...)
 	c.awaitStatus("is fenced")
 	if output, err := c.unfence(); err != nil {
 		t.Fatal(output)
 	}
-	c.restart("a-spare1")
-	c.awaitStatus("The machine a-spare1, in zone spare1, is a spare, and keeps its disk")
-	c.wantHolder("a1", "a1", 5)
 	c.caller.place("a1", newOrder("after", "cy", "d0005", 1))
-	if status := c.running()["a-spare1"]; status.Keeps != "a1" {
-		t.Errorf("the spare is %+v", status)
-	}
+
+	// Both remember the handover. The replica may fence the cell again before it stops.
+	c.restart("a5", "a-spare1")
+	eventually(t, func() error {
+		if status := c.running()["a1"]; status.Role == "spare" {
+			t.Fatalf("a1 has given up its name: %+v", status)
+		}
+		_, err := os.Stat(filepath.Join(c.member("a5").Data, "DIVERGED"))
+		return err
+	})
+	c.awaitLogged("a5", "it remembers a history that three peers have forgotten")
+	must(t, os.Remove(c.LogFile("a5"))) // It is right to have stopped as diverged.
+	c.awaitStatus("The machine a-spare1, in zone spare1, is a spare, and keeps its disk of a1")
 	c.wantEachPerformedOnce()
 }
 
@@ -92,7 +100,7 @@ func TestASpareKeepsADivergedDiskAndOneThatWasSetAside(t *testing.T) {
 		}
 		return nil
 	})
-	c.awaitStatus("a3, in zone z2, is a spare, and has patient data in a folder named damaged")
+	c.awaitStatus("a3, in zone z2, is a spare, and has a disk in a folder named damaged")
 	for _, path := range append(kept, filepath.Join(c.member("a1").Data, "log")) {
 		_, err := os.Stat(path)
 		must(t, err)

@@ -121,23 +121,26 @@ func TestAMachineWhoseDiskIsFullBecomesAnEmptySpare(t *testing.T) {
 		t.Skip("it mounts file systems: ", err)
 	}
 	// Its disk is a copy on a volume that has no block left, and that lasts for as long as its process.
-	var copies string
+	copied := filepath.Join(t.TempDir(), "copy")
 	onFullDisk := func(node config.Node) []string {
-		if node.Name != "a3" || copies == "" {
+		if node.Name != "a3" {
 			return node.Command
 		}
-		const fill = `mount -t tmpfs -o size=512m,mode=700 tmpfs "$0" && cp -a "$1"/. "$0" && mkdir "$0/lost+found" && { cat /dev/zero >"$0/lost+found/clutter"; shift; exec "$@"; }`
-		return append([]string{"unshare", "--mount", "sh", "-c", fill, node.Data, filepath.Join(copies, "a3")}, node.Command...)
+		const fill = `if [ -d "$1" ]; then
+			mount -t tmpfs -o size=512m,mode=700 tmpfs "$0" && cp -a "$1"/. "$0" && mkdir "$0/lost+found" || exit 1
+			cat /dev/zero >"$0/lost+found/clutter"
+		fi; shift; exec "$@"`
+		return append([]string{"unshare", "--mount", "sh", "-c", fill, node.Data, copied}, node.Command...)
 	}
 	c := startCellWith(t, cluster.Options{Command: onFullDisk}, 1, slackTiming, replacingSoon)
 	c.caller.place("a3", newOrder("before", "ann", "d0005", 1))
 	c.kill("a3")
 	c.awaitHolders(5)
-	copies = c.copyDisks("a3")
+	must(t, os.CopyFS(copied, os.DirFS(c.member("a3").Data)))
 	c.restart("a3")
 	eventually(t, func() error {
-		if ready := c.running()["a1"].Ready; !slices.Equal(ready, []string{"a3"}) || c.running()["a3"].Keeps != "" {
-			return fmt.Errorf("a3 is %+v", c.running()["a3"])
+		if status := c.running()["a3"]; status.Role != "spare" || status.Keeps != "" {
+			return fmt.Errorf("a3 is %+v", status)
 		}
 		return nil
 	})

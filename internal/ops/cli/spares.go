@@ -62,7 +62,7 @@ func describeMachine(r survey.Report, versions *survey.Versions) string {
 	case r.Spares.Keeps != "":
 		return fmt.Sprintf("is a spare, and keeps its disk of %s until a successor has all that is on it, or you empty its folder", r.Spares.Keeps)
 	case r.Spares.KeepsDamaged:
-		return "is a spare, and has patient data in a folder named damaged, which is yours to delete"
+		return "is a spare, and has a disk in a folder named damaged, which is yours to delete"
 	}
 	return "is a spare"
 }
