@@ -26,6 +26,9 @@ type finding struct {
 	Otherwise string   `json:"otherwise,omitempty"`
 	Problems  []string `json:"problems,omitempty"`
 	IsTest    bool     `json:"test,omitempty"`
+	// These are as in a pharmacy.Wording. The prescription decides what comes of them.
+	KeepsStart  bool      `json:"keeps_start,omitempty"`
+	TakesEffect time.Time `json:"takes_effect,omitzero"`
 }
 
 func findingOf(file string, message int, p pharmacy.Preview) finding {
@@ -37,6 +40,7 @@ func findingOf(file string, message int, p pharmacy.Preview) finding {
 		f.Otherwise = p.Change.Status.Status
 	} else if p.Change != nil {
 		f.Terms, f.Status = p.Change.Terms, p.Change.Status
+		f.KeepsStart, f.TakesEffect = f.Terms != nil && p.Change.Wording.KeepsStart, p.Change.Wording.TakesEffect
 	}
 	return f
 }
@@ -68,6 +72,9 @@ func (f finding) deeds() (deeds []string) {
 	if f.Terms != nil {
 		deeds = append(deeds, termsDeed(f.Terms))
 	}
+	if f.KeepsStart {
+		deeds = append(deeds, "keep any start that it has already")
+	}
 	if f.Status != nil {
 		deeds = append(deeds, statusDeeds[f.Status.Status]+" as of "+f.Status.AsOf)
 	}
@@ -81,6 +88,9 @@ func (f finding) deeds() (deeds []string) {
 	}
 	for _, notice := range f.Notices {
 		deeds = append(deeds, noticeDeed(notice))
+	}
+	if !f.TakesEffect.IsZero() {
+		deeds = append(deeds, "if it starts before "+f.TakesEffect.UTC().Format(time.RFC3339)+", put off a stop until then and refuse anything else")
 	}
 	if len(deeds) == 0 {
 		return []string{changesNothing}
@@ -137,6 +147,9 @@ func termsDeed(t *pharmacy.Terms) string {
 	}
 	if t.MaxDoses > 0 {
 		deed += fmt.Sprint(", ", t.MaxDoses, " in all")
+	}
+	if t.Visit != "" {
+		deed += ", for visit " + t.Visit
 	}
 	return deed + ", as of " + t.AsOf
 }

@@ -43,8 +43,8 @@ func profile() *settings.Tables {
 	}})
 }
 
-func newWard(t *testing.T) *ward {
-	w := &ward{cellDesk: newCellDesk(t), t: t, tables: profile()}
+func newWard(t *testing.T, edits ...func(*wire.Settings)) *ward {
+	w := &ward{cellDesk: newCellDesk(t, edits...), t: t, tables: profile()}
 	w.desk, _ = wardtest.Serve(t, w.cell)
 	return w
 }
@@ -98,7 +98,7 @@ func (w *ward) Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy
 
 func (w *ward) door() *fixture {
 	f := newConfiguredFixture(w.t, w.tables)
-	f.service = w
+	f.service, f.clock = w, func() time.Time { return w.cell.Now }
 	return f
 }
 
