@@ -150,7 +150,7 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 				}
 				args, want = append(args, message), append(want, answer)
 			}
-			for _, news := range noticesOf(door, s.token, morning.Add(30*time.Minute)) {
+			for _, news := range noticesOf(door, s.token, morning.Add(time.Hour)) { // No return comes off a dose that left after it.
 				if round > 0 && news.answer == "201" {
 					news.answer = "200"
 				}
