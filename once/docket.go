@@ -207,7 +207,8 @@ func (d *Docket[T, U]) revise(encoded []byte, of *wire.DocketReading, now time.T
 		return verdict, err
 	}
 	if d.hasNamesakes() {
-		if verdict.Was = d.rules.Judge(filed).Subject; verdict.Was != "" {
+		before := d.rules.Judge(filed)
+		if verdict.Was, verdict.KeptFromMS = before.Subject, before.keptFromMS(now); verdict.Was != "" {
 			verdict.Match = d.rules.Match(filed, change)
 		} else {
 			filed.Subject = subjectOf(of.Named)

@@ -38,7 +38,7 @@ type Verdict struct {
 	Stops   bool
 	Subject string
 	// Only for a docket that is numbered as tasks are: Was is whom it was about before, and Match whether the change means it.
-	// A refusal has these too.
+	// A refusal has these too, and the KeptFromMS of the terms that it leaves.
 	Was   string
 	Match identity.Match
 }
