@@ -288,7 +288,10 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	if move.Stage == wire.Move_FROZEN {
 		copying.skipCopied(source, destination)
 	}
-	if err := copying.copyAll(ctx); err != nil {
+	if err := copying.copyAll(ctx); errors.Is(err, ErrOutOfStep) {
+		// The destination may refuse the pages of a move that the source still offers, as when its time has jumped ahead.
+		return m.giveUp(ctx, move, err)
+	} else if err != nil {
 		return err
 	}
 	if destination, err = m.Cells.Standing(ctx, to, m.Tenant); err != nil {

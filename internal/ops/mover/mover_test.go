@@ -88,6 +88,25 @@ func TestAMoveWhoseFreezeMetAPassingDoubtIsUndone(t *testing.T) {
 	}
 }
 
+func TestAMoveWhosePagesAreRefusedIsUndone(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	m := mover.Mover{App: pharmacy.Definition, Tenant: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: cells{
+		byName: map[string]*et.Cell{"a": et.NewIn(t, "a", founding), "b": et.NewIn(t, "b", founding), "c": et.NewIn(t, "c", founding)},
+		around: func(step *wire.MoveStep, take func()) {
+			if page := step.GetCopy(); page.GetMove().GetTo() == "b" {
+				page.NowMs -= time.Hour.Milliseconds() // That cell's time has jumped ahead since the offer.
+			}
+			take()
+		},
+	}}
+	if err := m.Move(t.Context(), "b"); !errors.Is(err, mover.ErrOutOfStep) {
+		t.Fatalf("the move ended with %v", err)
+	}
+	if err := m.Move(t.Context(), "c"); err != nil {
+		t.Errorf("the next move ended with %v", err)
+	}
+}
+
 func TestAMoveToACellThatIsGoneCanBeUndone(t *testing.T) {
 	founding := &wire.Placement{Cells: []string{"a"}}
 	a, untold := et.NewIn(t, "a", founding), ""
