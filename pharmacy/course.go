@@ -50,6 +50,9 @@ func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err erro
 // lackFor returns why the prescription does not cover the order, or "". It tells nothing of another patient's.
 func (c course) lackFor(o order, admittedAt time.Time) string {
 	terms := c.Terms.Terms
+	if len(c.Terms.Early) > 0 { // One of those may name the order's own id for its patient.
+		c.Subject.Linked = append([]string{o.patient}, c.Subject.Linked...)
+	}
 	switch status := statusOf(c.Filed); {
 	case terms == nil:
 		return "unknown"

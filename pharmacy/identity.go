@@ -16,8 +16,8 @@ import (
 type mention struct {
 	said     [particularCount]string
 	assigner []*stored.Name
-	// aliases are among its patient's numbers. drugs is empty if it names none.
-	aliases, drugs []string
+	// aliases are among its patient's numbers. drugs is empty if it names none, and asked is as in its Names.
+	aliases, drugs, asked []string
 }
 
 // mentionIn undoes allParticulars.
@@ -33,12 +33,17 @@ func mentionIn(said []string) mention {
 	return m
 }
 
-func (m mention) mayBeOf(drug string) bool {
-	return len(m.drugs) == 0 || slices.ContainsFunc(m.drugs, func(named string) bool { return drugcode.Canonical(named) == drugcode.Canonical(drug) })
+// mayBeOf is given the drug of an order or a prescription, and those that its prescriber is known to have asked for.
+// If none is known, any may have been.
+func (m mention) mayBeOf(drug string, asked ...string) bool {
+	if len(m.drugs) == 0 || len(asked) == 0 && slices.Contains(m.drugs, OnlyAsked) {
+		return true
+	}
+	return mayShare(slices.Clone(m.drugs), append([]string{drug}, asked...), func(a, b string) bool { return drugcode.Canonical(a) == drugcode.Canonical(b) })
 }
 
 func mentionOf(particulars []string, names *stored.Names) mention {
-	m := mention{assigner: names.Assigner, aliases: names.Patient}
+	m := mention{assigner: names.Assigner, aliases: names.Patient, asked: names.Asked}
 	copy(m.said[:], particulars)
 	for _, alias := range names.Patient {
 		m.said[patientsParticular] += "\n" + alias
@@ -61,7 +66,7 @@ func (o order) mention(id string) mention {
 func matchCancellation(id string, said []string, o order) once.Match {
 	a, b := mentionIn(said), o.mention(id)
 	isItsCourse := slices.Contains(o.courses(), id) // One course may have doses of several drugs.
-	if areOfTwoPatients(a.said, b.said) || !isItsCourse && !a.mayBeOf(o.drug) {
+	if areOfTwoPatients(a.said, b.said) || !isItsCourse && !a.mayBeOf(o.drug, b.asked...) {
 		return once.NoMatch
 	}
 	match := matchAssigners(a, b)

@@ -23,10 +23,11 @@ func matchPrescription(f filed, change *stored.Prescription) once.Match {
 func prescriptionMatch(f filed, said mention) once.Match {
 	terms, senders := f.Terms.Terms, sendersOf(f.Terms)
 	patients := append([]string{terms.Patient}, f.Subject.Linked...)
+	var asked []string
 	for _, sender := range senders {
-		patients = append(patients, sender.aliases...)
+		patients, asked = append(patients, sender.aliases...), append(asked, sender.asked...)
 	}
-	if areOfTwoPatients(said.said, [particularCount]string{patientsParticular: strings.Join(patients, "\n")}) || !said.mayBeOf(terms.Drug) {
+	if areOfTwoPatients(said.said, [particularCount]string{patientsParticular: strings.Join(patients, "\n")}) || !said.mayBeOf(terms.Drug, asked...) {
 		return once.NoMatch
 	}
 	match := once.LikelyMatch
@@ -92,18 +93,33 @@ func keepEarly(p, change *stored.Prescription) error {
 	return nil
 }
 
-// judgeEarly is for a prescription's first terms. It takes the statuses that fit them, and drops the rest.
+// judgeEarly is for a prescription that has terms. It takes the statuses that fit them. It keeps those that only name another patient,
+// since the link that makes the two one may come last, and drops the rest.
 func judgeEarly(f filed) {
 	p := f.Terms
 	hasAliases := slices.ContainsFunc(sendersOf(p), func(sender mention) bool { return len(sender.aliases) > 0 })
-	for _, early := range p.Early {
+	p.Early = slices.DeleteFunc(p.Early, func(early *stored.Mention) bool {
 		said := mentionIn(early.Particulars)
+		asOwn := said
+		asOwn.said[patientsParticular] = p.Terms.Patient
 		if len(said.aliases) > 0 && !hasAliases { // It has only another authority's number, which contradicts nothing. It is too late to ask.
 			said.said[patientsParticular] = ""
 		}
-		if prescriptionMatch(f, said) != once.NoMatch {
-			p.Status = higher(p.Status, early.Status)
+		if prescriptionMatch(f, said) == once.NoMatch {
+			return !said.namesPatient() || prescriptionMatch(f, asOwn) == once.NoMatch
+		}
+		p.Status = higher(p.Status, early.Status)
+		return true
+	})
+}
+
+// lastStatus returns the one that holds, or nil. An early one that was kept counts while its patient is linked with the prescription's.
+func lastStatus(f filed) *stored.Status {
+	status := f.Terms.Status
+	for _, early := range f.Terms.Early {
+		if f.Terms.Terms != nil && prescriptionMatch(f, mentionIn(early.Particulars)) != once.NoMatch {
+			status = higher(status, early.Status)
 		}
 	}
-	p.Early = nil
+	return status
 }

@@ -44,6 +44,12 @@ func (n Names) WithAssigner(names []Name) Names {
 // WithPatient adds the patient's aliases, which are digests of the numbers that other authorities gave.
 func (n Names) WithPatient(aliases []string) Names { return n.with(&stored.Names{Patient: aliases}) }
 
+// WithAsked adds the drugs that the prescriber asked for.
+func (n Names) WithAsked(drugs []string) Names { return n.with(&stored.Names{Asked: drugs}) }
+
+// OnlyAsked is among a Withdrawal's Drugs if the rest are only what the prescriber asked for. No drug has this name.
+const OnlyAsked = "?"
+
 // WithCourses adds the courses of the order with that id. It leaves out each that no cancellation could name.
 func (n Names) WithCourses(orderID string, courses []Name) Names {
 	var more stored.Names

@@ -230,7 +230,7 @@ func (s Service) readPrescription(ctx context.Context, grant once.Grant, q once.
 
 // ShowPrescription returns what a door shows of a reading.
 func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescription, stored.Course]) *Prescription {
-	said, status, c := r.Terms.Status, statusOf(r.Filed), course{r.Filed, r.Tallied}
+	said, status, c := lastStatus(r.Filed), statusOf(r.Filed), course{r.Filed, r.Tallied}
 	c.judgeEarly("")
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
@@ -240,7 +240,10 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt
 	}
-	for _, early := range r.Terms.Early { // It has no terms yet, and shows the status that would hold if they fitted all.
+	for _, early := range r.Terms.Early { // With no terms yet, it shows the status that would hold if they fitted all.
+		if r.Terms.Terms != nil {
+			break
+		}
 		said = higher(said, early.Status)
 		shown.Status, shown.StatusAsOf, shown.Why = statusNames[max(status, said.Kind)], said.AsOf.Text, said.Why
 	}

@@ -52,7 +52,7 @@ func merge(filed filed, change *stored.Prescription) error {
 	if err := mergeTerms(filed, change); err != nil {
 		return err
 	}
-	if change.MustResume && statusOf(filed) == stored.Status_HELD && tiesWithHold(change.Status, p.Status) {
+	if change.MustResume && statusOf(filed) == stored.Status_HELD && tiesWithHold(change.Status, lastStatus(filed)) {
 		return ErrStillHeld
 	}
 	return nil
@@ -110,15 +110,15 @@ func sameTerms(a, b *stored.Terms) bool {
 
 // statusOf takes a prescription for held if nothing has been said of it since a restore, which may have lost its stop.
 func statusOf(f filed) stored.Status_Kind {
-	p := f.Terms
+	p, status := f.Terms, lastStatus(f)
 	if isDischarged(f) {
 		return stored.Status_STOPPED
 	}
-	lastWord := time.Unix(0, max(p.Terms.GetAsOf().GetNs(), p.Status.GetAsOf().GetNs()))
+	lastWord := time.Unix(0, max(p.Terms.GetAsOf().GetNs(), status.GetAsOf().GetNs()))
 	if lastWord.Before(f.RestoredAt) {
-		return max(p.Status.GetKind(), stored.Status_HELD)
+		return max(status.GetKind(), stored.Status_HELD)
 	}
-	return p.Status.GetKind()
+	return status.GetKind()
 }
 
 // standingOf keeps even a stopped prescription until the last of its ends. Otherwise a resend of its terms would start it anew.

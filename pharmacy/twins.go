@@ -45,5 +45,5 @@ func areTwins(some, others []string) bool {
 	case len(b.drugs) == 0:
 		return true
 	}
-	return slices.ContainsFunc(b.drugs, a.mayBeOf)
+	return slices.Contains(b.drugs, OnlyAsked) || a.mayBeOf(b.drugs[0], b.drugs[1:]...)
 }

@@ -15,3 +15,15 @@ func TestAStopMeansAPrescriptionOnlyIfItsDrugAndNamespaceFit(t *testing.T) {
 	w.send(status("RL", "32", "ORC-2", "o1^onco"), "AE o1:conflict", "held 2")
 	w.send(stop("RXE-2", "d2", "RXO-1", "d1"), "AA", "stopped 2")
 }
+
+func TestAStopMayNameOnlyTheDrugThatThePrescriberAskedFor(t *testing.T) {
+	asking := func(drug string) string { return status("DC", "31") + "RXO|" + drug + "\r" }
+	w := newWard(t)
+	w.send(course("RXO-1", "brand"), "AA", "active 2")
+	w.send(asking("other"), "AE o1:conflict", "active 2")
+	w.send(asking("brand"), "AA", "stopped 2")
+
+	w = newWard(t)
+	w.send(course(), "AA", "active 2")
+	w.send(asking("brand"), "AA", "stopped 2")
+}

@@ -121,7 +121,7 @@ func (r *reading) readTerms() intake.Course {
 	written, _ := pharmacy.ParseDate(cmp.Or(o.OrderedAt, asOf))
 	o.OrderedAt = cmp.Or(o.OrderedAt, asOf)
 	r.readOrigin()
-	o.Names = o.Names.WithPatient(r.PatientAliases)
+	o.Names = r.withAskedDrugs(o.Names.WithPatient(r.PatientAliases))
 	changed, _ := pharmacy.ParseDate(asOf)
 	course := r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written, changed)
 	o.change = resend.ChangeOf(o.Order, course, asOf)

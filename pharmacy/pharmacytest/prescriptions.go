@@ -42,6 +42,7 @@ func ShowPrescription(hospital, id string, reading *wire.DocketReading) (*pharma
 	for _, cut := range subjects.AllCutOffs(reading.Subject) {
 		r.Subject.AllCutOffs = append(r.Subject.AllCutOffs, once.CutOff{Name: cut.Name, At: time.Unix(0, cut.AtNs), Reach: once.Reach(cut.Reach)})
 	}
+	r.Subject.Linked = reading.Subject.GetLinked()
 	err := errors.Join(r.Terms.UnmarshalBinary(reading.Terms), r.Tally.UnmarshalBinary(reading.Tally))
 	shown := pharmacy.ShowPrescription(hospital, id, r)
 	shown.Unsettled = reading.Lagging || reading.Busy && shown.Status != pharmacy.Active

@@ -371,3 +371,18 @@ func TestAPrescriptionForOneDoseAndARemovalBarOnlyTheirOwnOrders(t *testing.T) {
 		w.want(patient+"'s order", w.finish("1"), want)
 	}
 }
+
+func TestAStopThatComesFirstStopsItsPrescriptionThoughTheLinkComesLast(t *testing.T) {
+	w := newWard(t)
+	_, err := w.stop(mention{id: "1", patient: "anne"}.withdrawal())
+	w.must(err)
+	w.must(w.prescribe(w.terms(mention{"1", "ann", "d0001", ""}, 1, 0)))
+	w.want("the status before the link", w.prescription("1").Status, pharmacy.Active)
+	_, err = w.service.Link(t.Context(), w.grant, pharmacy.Link{Hospital: et.Hospital, Patient: "ann", SameAs: "anne", AsOf: w.asOf(), Why: "one person"}, 0)
+	w.must(err)
+	w.want("the status", w.prescription("1").Status, pharmacy.Stopped)
+	for _, patient := range []string{"ann", "anne"} {
+		w.must(w.place(mention{patient, patient, "d0001", ""}, "1"))
+		w.want(patient+"'s dose", w.finish(patient), "rejected not_prescribed")
+	}
+}

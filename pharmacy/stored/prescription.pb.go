@@ -92,7 +92,7 @@ type Prescription struct {
 	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
 	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
 	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
-	// Until it has terms, the statuses whose messages said whose they are.
+	// The statuses that came before its terms and said whose they are, but for those that the terms have taken or ruled out.
 	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
 	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
 	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`

@@ -264,7 +264,9 @@ type Names struct {
 	// The ids of the courses that the order is a dose of.
 	Courses []*Name `protobuf:"bytes,5,rep,name=courses,proto3" json:"courses,omitempty"`
 	// All of the order's own numbers, if the hospital's keys do not show that both doors take the same for its id.
-	Numbers       []string `protobuf:"bytes,6,rep,name=numbers,proto3" json:"numbers,omitempty"`
+	Numbers []string `protobuf:"bytes,6,rep,name=numbers,proto3" json:"numbers,omitempty"`
+	// The drugs that the prescriber asked for, if the message has a place for those. The pharmacy may give another.
+	Asked         []string `protobuf:"bytes,7,rep,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Names) GetCourses() []*Name {
 func (x *Names) GetNumbers() []string {
 	if x != nil {
 		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Names) GetAsked() []string {
+	if x != nil {
+		return x.Asked
 	}
 	return nil
 }
@@ -484,12 +493,13 @@ const file_stored_proto_rawDesc = "" +
 	"\arebuilt\x182 \x01(\bR\arebuilt\x12#\n" +
 	"\fprescription\x18\xfa\x01 \x01(\tR\fprescription\x12\x0f\n" +
 	"\x02by\x18\xfb\x01 \x01(\tR\x02by\x12\x1b\n" +
-	"\bmovement\x18\xba\x04 \x01(\fR\bmovementJ\x04\b(\x10)\"\x9d\x01\n" +
+	"\bmovement\x18\xba\x04 \x01(\fR\bmovementJ\x04\b(\x10)\"\xb3\x01\n" +
 	"\x05Names\x12*\n" +
 	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x18\n" +
 	"\apatient\x18\x04 \x03(\tR\apatient\x12(\n" +
 	"\acourses\x18\x05 \x03(\v2\x0e.pharmacy.NameR\acourses\x12\x18\n" +
-	"\anumbers\x18\x06 \x03(\tR\anumbersJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"N\n" +
+	"\anumbers\x18\x06 \x03(\tR\anumbers\x12\x14\n" +
+	"\x05asked\x18\a \x03(\tR\x05askedJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"N\n" +
 	"\x04Name\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1c\n" +
