@@ -1529,7 +1529,7 @@ components:
         reason:
           type: string
           description: |
-            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit or out_of_stock.
+            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit, out_of_stock, or unknown (a restore rebuilt it from its override).
             If failed: SYSTEM_unavailable, blocked, deadline, cancelled, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}

@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/callid"
@@ -15,6 +13,12 @@ import (
 // A restored cell forgets a task that was rejected in the lost time, since that changed nothing. But if
 // its override acted, its resend must not be taken for new: it might pass by now, and act a second time.
 // So it is rebuilt as rejected, with its override's request.
+//
+// A replay stores only what a log shows, and no log shows why the task was rejected. Nor can the rules be asked again, since
+// the restored state lacks facts, links and terms: they might name a check that nobody waived, and later tasks would go by that.
+// So the rejection names no check and has no notes, and its override waives nothing beyond its own logged act.
+
+const unknownReason = "unknown"
 
 // takeOverridden is takeTrace for such a task. The trace's attempts are its override's.
 func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
@@ -39,29 +43,20 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 		return err
 	}
 	position := overridden.Position
-	if cell, before := callid.Origin(acted.Call); position == 0 && cell == e.cell && e.chart().WasPassedOver(before) {
+	cell, before := callid.Origin(acted.Call)
+	if position == 0 && cell == e.cell && e.chart().WasPassedOver(before) {
 		position = e.chart().Spare(strings.Clone(tenant), overridden.Id)
+	} else if position == 0 {
+		cell = e.cell
 	}
-	task.placeAt(e.cell, position)
+	task.placeAt(cell, position)
 	e.enter(task, program)
 	task.joinLanes()
 	for _, attempt := range overridden.Attempts {
 		task.takeLogged(attempt)
 	}
-	task.decide(Outcome{planning.Rejected, task.findReason()})
+	task.decide(Outcome{planning.Rejected, unknownReason})
 	return nil
-}
-
-// findReason has the rules say why they rejected the task. If they no longer would, it takes the first reason that is left.
-func (t liveTask) findReason() string {
-	reasons := slices.DeleteFunc(slices.Clone(t.engine.program.Overridable()), t.lend().Waives)
-	p := &t.engine.pass
-	*p = pass{}
-	if outcome := t.engine.program.Run(t.lend()); !t.Stopped() && outcome.Result == planning.Rejected && slices.Contains(reasons, outcome.Reason) {
-		t.keep(&t.notesText, bytes.TrimSuffix(p.notes, []byte(",")))
-		return outcome.Reason
-	}
-	return append(reasons, Fenced)[0]
 }
 
 // recallFirst makes a rebuilt task the override that its id says it is. Who placed it, and why, is in no action log.

@@ -109,7 +109,7 @@ func (e *Engine) endReplayedStays(tenants *wire.TenantSet) {
 		if tenant.ReplayedTo != nil && tenant.Home.Cell == e.cell {
 			e.followTo(tenant.Home.Tenant, &wire.Seat{Cell: e.cell, Position: e.state.LastPosition})
 		}
-		tenant.ReplayedTo = nil
+		tenant.ReplayedTo, tenant.Orphaned = nil, false
 	}
 	e.chart().End(e.state.LastPosition)
 }

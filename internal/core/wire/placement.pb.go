@@ -482,7 +482,9 @@ type Tenancy struct {
 	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
 	ReplayedTo *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
 	// By how much its count of moves jumped when a fence was last lifted.
-	SkippedMoves  uint64 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
+	SkippedMoves uint64 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
+	// A replay has taken it over with nothing, since its state was lost with a retired cell. Set until it is served again.
+	Orphaned      bool `protobuf:"varint,1840,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *Tenancy) GetSkippedMoves() uint64 {
 		return x.SkippedMoves
 	}
 	return 0
+}
+
+func (x *Tenancy) GetOrphaned() bool {
+	if x != nil {
+		return x.Orphaned
+	}
+	return false
 }
 
 // A Seat is a position in one cell's serial order.
@@ -1968,7 +1977,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\x82\a\n" +
+	"\x06COPIED\x10\x04\"\x9f\a\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1998,7 +2007,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x04feed\x18\x92\x04 \x01(\v2\r.unidose.FeedR\x04feed\x12/\n" +
 	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
 	"replayedTo\x12$\n" +
-	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMovesJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMoves\x12\x1b\n" +
+	"\borphaned\x18\xb0\x0e \x01(\bR\borphanedJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +

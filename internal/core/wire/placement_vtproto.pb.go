@@ -237,6 +237,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if !this.ReplayedTo.EqualVT(that.ReplayedTo) {
 		return false
 	}
+	if this.Orphaned != that.Orphaned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1085,6 +1088,18 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Orphaned {
+		i--
+		if m.Orphaned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ReplayedTo != nil {
 		size, err := m.ReplayedTo.MarshalToSizedBufferVT(dAtA[:i])
@@ -2629,6 +2644,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ReplayedTo != nil {
 		l = m.ReplayedTo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Orphaned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4580,6 +4598,26 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orphaned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Orphaned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

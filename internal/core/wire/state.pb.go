@@ -317,7 +317,9 @@ type EngineState struct {
 	Lineage *Lineage `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Each is there only while it halts the cell.
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See rollcall.Roll. It has only an index and a time.
+	Unwitnessed *Point `protobuf:"bytes,1840,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	Fence       *Fence `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
 	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Set while some tenants wait for action logs. Their lost time began at that fence, and that run is replaying it.
@@ -669,6 +671,13 @@ func (x *EngineState) GetLineage() *Lineage {
 func (x *EngineState) GetRollCall() *RollCall {
 	if x != nil {
 		return x.RollCall
+	}
+	return nil
+}
+
+func (x *EngineState) GetUnwitnessed() *Point {
+	if x != nil {
+		return x.Unwitnessed
 	}
 	return nil
 }
@@ -4188,7 +4197,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x82\x15\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xb5\x15\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4237,7 +4246,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05trail\x18Z \x01(\v2\x13.unidose.TrailStateR\x05trail\x12\x14\n" +
 	"\x05halts\x18\v \x03(\tR\x05halts\x12*\n" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
-	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
+	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x121\n" +
+	"\vunwitnessed\x18\xb0\x0e \x01(\v2\x0e.unidose.PointR\vunwitnessed\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
 	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
@@ -4683,22 +4693,23 @@ var file_state_proto_goTypes = []any{
 	(*TrailState)(nil),     // 42: unidose.TrailState
 	(*Lineage)(nil),        // 43: unidose.Lineage
 	(*RollCall)(nil),       // 44: unidose.RollCall
-	(*Fence)(nil),          // 45: unidose.Fence
-	(*Replay)(nil),         // 46: unidose.Replay
-	(*Waiting)(nil),        // 47: unidose.Waiting
-	(*Callers)(nil),        // 48: unidose.Callers
-	(*TenantSet)(nil),      // 49: unidose.TenantSet
-	(*Seating)(nil),        // 50: unidose.Seating
-	(*Unmoved)(nil),        // 51: unidose.Unmoved
-	(*Incident)(nil),       // 52: unidose.Incident
-	(*HoldCalls)(nil),      // 53: unidose.HoldCalls
-	(*Abilities)(nil),      // 54: unidose.Abilities
-	(*Resolve)(nil),        // 55: unidose.Resolve
-	(*Signature)(nil),      // 56: unidose.Signature
-	(*Subject)(nil),        // 57: unidose.Subject
-	(*Seat)(nil),           // 58: unidose.Seat
-	(*DocketName)(nil),     // 59: unidose.DocketName
-	(*Consent)(nil),        // 60: unidose.Consent
+	(*Point)(nil),          // 45: unidose.Point
+	(*Fence)(nil),          // 46: unidose.Fence
+	(*Replay)(nil),         // 47: unidose.Replay
+	(*Waiting)(nil),        // 48: unidose.Waiting
+	(*Callers)(nil),        // 49: unidose.Callers
+	(*TenantSet)(nil),      // 50: unidose.TenantSet
+	(*Seating)(nil),        // 51: unidose.Seating
+	(*Unmoved)(nil),        // 52: unidose.Unmoved
+	(*Incident)(nil),       // 53: unidose.Incident
+	(*HoldCalls)(nil),      // 54: unidose.HoldCalls
+	(*Abilities)(nil),      // 55: unidose.Abilities
+	(*Resolve)(nil),        // 56: unidose.Resolve
+	(*Signature)(nil),      // 57: unidose.Signature
+	(*Subject)(nil),        // 58: unidose.Subject
+	(*Seat)(nil),           // 59: unidose.Seat
+	(*DocketName)(nil),     // 60: unidose.DocketName
+	(*Consent)(nil),        // 61: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
@@ -4718,57 +4729,58 @@ var file_state_proto_depIdxs = []int32{
 	42, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
 	43, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
 	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
-	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
-	47, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
-	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
-	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
-	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
-	49, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
-	50, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
-	51, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	52, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 27: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 28: unidose.EngineState.ends:type_name -> unidose.Ends
-	53, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 30: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	54, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 32: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 33: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 34: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 35: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 36: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 37: unidose.Task.calls:type_name -> unidose.Call
-	55, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 39: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 40: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 42: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 43: unidose.Task.resends:type_name -> unidose.Sending
-	56, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 46: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	57, // 47: unidose.Task.subject:type_name -> unidose.Subject
-	58, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	59, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	56, // 51: unidose.Overriding.signature:type_name -> unidose.Signature
-	60, // 52: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 53: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 54: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 55: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 56: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 57: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 58: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 59: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 60: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 61: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 62: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	45, // 17: unidose.EngineState.unwitnessed:type_name -> unidose.Point
+	46, // 18: unidose.EngineState.fence:type_name -> unidose.Fence
+	47, // 19: unidose.EngineState.replay:type_name -> unidose.Replay
+	48, // 20: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	46, // 21: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	47, // 22: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	49, // 23: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	50, // 24: unidose.EngineState.left_out:type_name -> unidose.TenantSet
+	51, // 25: unidose.EngineState.seating:type_name -> unidose.Seating
+	52, // 26: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	53, // 27: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 28: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 29: unidose.EngineState.ends:type_name -> unidose.Ends
+	54, // 30: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 31: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	55, // 32: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 33: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 34: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 35: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 36: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 37: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 38: unidose.Task.calls:type_name -> unidose.Call
+	56, // 39: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 40: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 41: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 42: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 43: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 44: unidose.Task.resends:type_name -> unidose.Sending
+	57, // 45: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 46: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 47: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	58, // 48: unidose.Task.subject:type_name -> unidose.Subject
+	59, // 49: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 50: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	60, // 51: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	57, // 52: unidose.Overriding.signature:type_name -> unidose.Signature
+	61, // 53: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 54: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 55: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 56: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 57: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 58: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 59: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 60: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 61: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 62: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 63: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -399,6 +399,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
+	if !this.Unwitnessed.EqualVT(that.Unwitnessed) {
+		return false
+	}
 	if this.PlainEventsThroughMs != that.PlainEventsThroughMs {
 		return false
 	}
@@ -1775,6 +1778,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x76
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Unwitnessed != nil {
+		size, err := m.Unwitnessed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
@@ -5589,6 +5604,10 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
+	if m.Unwitnessed != nil {
+		l = m.Unwitnessed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.PlainEventsThroughMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlainEventsThroughMs))
 	}
@@ -8977,6 +8996,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unwitnessed == nil {
+				m.Unwitnessed = &Point{}
+			}
+			if err := m.Unwitnessed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainEventsThroughMs", wireType)

@@ -58,7 +58,7 @@ func TestRecordsKeepTheirCellsAndPositionsThoughBothEndsOfTheirMovesAreRestored(
 	}
 }
 
-// No log has the position of an order that was rejected, so it gets a new one.
+// No log has the position of an order that was rejected, so it gets one that its override skipped.
 func TestAnOverriddenOrderOfAForgottenStayComesBeforeItsOverrideAndSharesNoPosition(t *testing.T) {
 	d := deployBusy(t)
 	d.serve("before")
@@ -90,5 +90,30 @@ func TestAnOverriddenOrderOfAForgottenStayComesBeforeItsOverrideAndSharesNoPosit
 	}
 	if d.wantSerial(records...); len(seats) != len(ids) {
 		t.Errorf("%d orders have the seats %v", len(ids), seats)
+	}
+}
+
+func TestAnOverrideInAForgottenStayChangesNoDosesSeat(t *testing.T) {
+	for overriddenIn := range 4 {
+		d := deployBusy(t)
+		for stay, cell := range []string{"a", "b", "a", "b"} {
+			d.move(cell)
+			d.serve(fmt.Sprint("before", stay))
+			if stay == overriddenIn {
+				tooMuch := d.owner().Order("first", "ann", "saline")
+				tooMuch.Quantity = 1000
+				d.owner().Offer(tooMuch)
+				d.work(100)
+				d.owner().Commit(&wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: "first", Why: "sepsis"}}})
+				for range 5 {
+					d.work(100)
+				}
+				d.released = append(d.released, "first~o")
+			}
+			d.serve(fmt.Sprint("after", stay))
+		}
+		d.restoreAndReplay(d.Names()...)
+		d.wantSeatsKept()
+		d.wantSerial(d.owner().Lookup("first"), d.owner().Lookup("first~o"))
 	}
 }

@@ -65,6 +65,7 @@ func (s *search) findFirsts(acted outside.Action) (firsts []first, err error) {
 // livesOfOverridden is given the lives in their order. An override skipped the positions just before its own, so those are
 // free whatever a log that is not read may have. Only a replay that sees every task looks further back, for the ones that clients saw.
 func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
+	s.placeLaterFirsts(lives)
 	seesAll := !s.scope.late && len(s.Without) == 0 && s.scope.leftOut() == nil
 	if !seesAll || !s.placeFirsts(lives, true) {
 		s.placeFirsts(lives, false)
@@ -77,6 +78,34 @@ func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 	}
 	slices.Reverse(added) // Of two with one position, the one that was overridden first must come first.
 	return added
+}
+
+// placeLaterFirsts is for the overrides that came after a move which the cell has forgotten. Each first takes the nearest free position
+// below its override's, in that one's cell. With none it would be given a new one, and so push every later task out of its own.
+func (s *search) placeLaterFirsts(lives []lifeAt) {
+	abroad := map[uint64]bool{}
+	for _, life := range lives {
+		if life.foreign {
+			abroad[life.position] = true
+		}
+	}
+	for _, life := range lives {
+		used, floor := s.acted, s.cell.FencedAt
+		if life.foreign {
+			used, floor = abroad, 0
+		} else if life.stay == 0 || life.leftOwing {
+			continue
+		}
+		position := life.position
+		for _, first := range life.firsts {
+			for position > floor && (used[position] || position == life.position) {
+				position--
+			}
+			if position > floor {
+				first.Position, used[position] = position, true
+			}
+		}
+	}
 }
 
 // placeFirsts gives each first that needs a position the last one before its override's that is free, and reports whether all got one.

@@ -37,12 +37,16 @@ func TestAnOrderWhoseOverrideWasDispensedComesBackAsRejected(t *testing.T) {
 			backups = append(backups, w.Backup())
 			w.dispense("also-between", "bob", et.Free)
 			w.override(id+"~o", et.Clashing)
-			lost := w.Cell
+			lost, kept := w.Cell, map[string]bool{id: backupAt >= 2, id + "~o": backupAt >= 3}
 			w.restore(backups[backupAt])
 			w.unfence()
 
 			for _, id := range []string{id, "between", id + "~o", "also-between", id + "~o~o"} {
-				if was, now := lost.Lookup(id), w.Lookup(id); now.State != was.State || now.Reason != was.Reason || now.Position != was.Position ||
+				was, now := lost.Lookup(id), w.Lookup(id)
+				if !kept[id] && was.Reason != "" {
+					was.Reason = "unknown"
+				}
+				if now.State != was.State || now.Reason != was.Reason || now.Position != was.Position ||
 					now.Overrides != was.Overrides || !reflect.DeepEqual(now.Replies, was.Replies) {
 					t.Errorf("from backup %d: it was %+v, and is %+v", backupAt, was, now)
 				}
@@ -71,7 +75,7 @@ func TestAnOverriddenOrderIsRejectedThoughTheRulesCanNoLongerSayWhy(t *testing.T
 	w.override("o1", et.Free)
 	w.restore(backup)
 	w.unfence(func(r *recovery.Replay) { r.Logs["formulary"] = file(w.logs["formulary"][1:]...) })
-	w.Want("o1", "rejected dose_limit")
+	w.Want("o1", "rejected unknown")
 	w.Offer(order)
 	w.WantSent("formulary")
 	w.WantSent("cabinet")

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -184,20 +185,29 @@ func (r Replay) lift(ctx context.Context, found *search, lift *wire.Fence) error
 	if !r.WholeSince.IsZero() {
 		r.Why += " (the logs are whole since " + r.WholeSince.Format(time.RFC3339) + ")"
 	}
-	r.nameLostTime(found.cell.RememberedUS)
+	if err := r.nameLostTime(ctx, found.cell.RememberedUS); err != nil {
+		return err
+	}
 	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Unfence{Unfence: lift}})
 }
 
 // nameLostTime comes before the fence is lifted, after which a second run could not tell it.
-func (r Replay) nameLostTime(rememberedUS int64) {
+func (r Replay) nameLostTime(ctx context.Context, rememberedUS int64) error {
 	if r.App.Recovery.Unlogged == "" {
-		return
+		return nil
 	}
 	from := "the cell's beginning"
 	if rememberedUS != 0 {
 		from = time.UnixMicro(rememberedUS).UTC().Format(time.RFC3339)
 	}
 	r.Say("the lost time is from %s until the cell serves: senders must send its %s again, since no log gives those back", from, r.App.Recovery.Unlogged)
+	known, err := r.Cells.Tenancies(ctx, r.Cell)
+	for _, tenant := range known.GetList() {
+		if tenant.Orphaned && !homes.IsRest(tenant.Home.Tenant) {
+			r.Say("for %s the lost time is from the beginning, since its state was lost with a retired cell", tenant.Home.Tenant)
+		}
+	}
+	return err
 }
 
 func (s *search) nextPage(lives []lifeAt) (page []*wire.Trace, err error) {

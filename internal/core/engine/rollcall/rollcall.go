@@ -19,10 +19,13 @@ const OtherCells = "the other cells"
 type Roll struct {
 	now   present.Cell
 	saved **wire.RollCall
+	// unwitnessed is the end of the log as it was before the earliest start since every witness last answered a roll call.
+	unwitnessed **wire.Point
+	lineage     **wire.Lineage
 }
 
 // New keeps only that part.
-func New(s *wire.EngineState) Roll { return Roll{present.Of(s), &s.RollCall} }
+func New(s *wire.EngineState) Roll { return Roll{present.Of(s), &s.RollCall, &s.Unwitnessed, &s.Lineage} }
 
 const (
 	// rollCallTicks is how long a silent witness is waited for. Its silence proves nothing,
@@ -38,6 +41,9 @@ const (
 func (r *Roll) Begin(id uint64, witnesses []string) {
 	if len(witnesses) > 0 {
 		*r.saved = &wire.RollCall{Id: id, Absent: witnesses}
+		if *r.unwitnessed == nil {
+			*r.unwitnessed = &wire.Point{Index: (*r.lineage).GetIndex() - 1, AtMs: r.now.MS()}
+		}
 		r.prolong()
 		isFounded := r.now.Settings() != nil // Blank disks go by their charter.
 		(*r.saved).AwaitsShim = isFounded && r.IsHearingShims()
@@ -58,8 +64,30 @@ func (r *Roll) MarkPresent(testimony *wire.Testimony) {
 	if call := *r.saved; call != nil && call.Id == testimony.RollCall {
 		call.Absent = slices.DeleteFunc(call.Absent, func(name string) bool { return name == testimony.Witness })
 		call.AwaitsShim = call.AwaitsShim && testimony.Witness == OtherCells
+		if len(call.Absent) == 0 {
+			*r.unwitnessed = nil
+		}
 		r.tend()
 	}
+}
+
+// SharedMS returns a time up to which the cell has forgotten nothing of the history that a witness saw
+// as far as lost. It is zero if no such time is known. fence is the one that stands already, or nil.
+//
+// The cell's newest record won't do. Say that disks go back to 9:00, and start at 10:00 without that witness. They
+// serve a task at 10:01, and the witness returns at 10:02. What was lost began at 9:00, when the disks stopped.
+// So the two histories are taken to part at the earliest start that some witness missed, unless lost lies before that.
+func (r *Roll) SharedMS(lost *wire.Point, fence *wire.Fence) int64 {
+	start := *r.unwitnessed
+	switch {
+	case fence != nil && lost.Index != 0 && lost.AtMs < fence.RememberedMs:
+		return 0
+	case fence != nil:
+		return fence.RememberedMs
+	case start == nil, lost.Index <= start.Index, lost.AtMs < start.AtMs:
+		return 0
+	}
+	return start.AtMs
 }
 
 func (r *Roll) tend() {

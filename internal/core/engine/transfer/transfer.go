@@ -90,6 +90,7 @@ func (cp *Copier) TakeOrphans(retired []string) {
 		blank := &wire.Page{Move: homes.MoveInto(home, home.From), Version: cp.Now.Version(), NowMs: cp.Now.MS(), SweptThrough: []byte(view.SweepEnd), Again: true, Last: true}
 		if cp.CopyPage(blank) == TakenPage {
 			cp.Homes.Learn(home)
+			tenant.Orphaned = true
 		}
 	}
 }
