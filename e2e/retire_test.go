@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"larchfield.example/unidose/internal/setup/config"
@@ -57,11 +60,52 @@ func TestTheFoundingCellRetiresUnderLoadAndItsHeirIsThenRecovered(t *testing.T) 
 		must(t, b.Start(member.Name))
 	}
 	eventually(t, func() error {
-		if output, err := c.unfenceCell("b"); err != nil {
+		output, err := c.unfenceCell("b")
+		if err != nil {
 			return fmt.Errorf("%s%w", output, err)
+		}
+		if !strings.Contains(output, "that was in cell a the lost time is from the beginning") {
+			t.Errorf("unfence did not name the retired cell's lost time: %s", output)
 		}
 		return nil
 	})
 	wantRemembered("third")
 	must(t, b.Crashed())
+}
+
+func TestARetiredCellsExportTrailAndActsAreStillReadButNotByARevokedToken(t *testing.T) {
+	c := startCell(t)
+	c.grow()
+	laptop := c.laptop()
+	nurse := c.as(c.issue(laptop, "curious-nurse", "ordering,reading"))
+	order := newOrder("o1", "ann", "d0005", 1)
+	nurse.place("a1", order)
+	nurse.send("a1", http.MethodGet, "/v1/hospitals/"+order.Hospital+"/patients/ann/doses", nil)
+	c.caller.place("a1", newOrder("o2", "bob", "d0005", 1))
+	eventually(t, func() error {
+		if output, err := exec.Command(c.binary(), "retire", laptop, "a").CombinedOutput(); err != nil {
+			return fmt.Errorf("%s%w", output, err)
+		}
+		return nil
+	})
+	if got := nurse.send("a1", http.MethodGet, "/v1/export", nil); got.status != http.StatusOK {
+		t.Errorf("an archive that follows the retired cell got %v", got)
+	}
+	c.revoke(laptop, "curious-nurse")
+	if got := nurse.send("a2", http.MethodGet, "/v1/export", nil); got.status != http.StatusUnauthorized {
+		t.Errorf("a revoked token got %v", got)
+	}
+
+	c.kill(replicas...)
+	c.says(laptop, true, `"order_id":"o1"`, "export", "--cell", "a")
+	if rest := c.says(laptop, true, `"order_id":"o2"`, "export", "--cell", "a", "--after", "1"); strings.Contains(rest, `"o1"`) {
+		t.Errorf("the export after slot 1 is %s", rest)
+	}
+	c.says(laptop, true, `"what": "doses"`, "trail", "--hospital", order.Hospital, "--patient", "ann", "--json")
+	if other := c.says(laptop, true, "o2", "trail", "--hospital", order.Hospital, "--patient", "bob"); strings.Contains(other, "doses") {
+		t.Errorf("another patient's trail is %s", other)
+	}
+	c.says(laptop, true, `"cell": "a"`, "acts", "--json")
+	must(t, os.RemoveAll(filepath.Join(laptop, "retired")))
+	c.says(laptop, false, "retired cell a is missing", "acts")
 }

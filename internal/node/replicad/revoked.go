@@ -4,8 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
@@ -36,6 +41,37 @@ func (n *Node) followRevocations() {
 			}
 		}
 	}
+}
+
+// A retirement knows whether the cell's own rest has left it. No command tells such a cell of a revocation.
+type retirement struct {
+	rest    string
+	hasLeft atomic.Bool
+	// asking keeps to one question at a time, which is all that another replica answers.
+	asking sync.Mutex
+}
+
+func (r *retirement) note(e *engine.Engine) {
+	if r.rest == "" {
+		r.rest = homes.RestOf(e.Cell())
+	}
+	r.hasLeft.Store(e.Owner(r.rest) != e.Cell())
+}
+
+// IsRetired reports whether the cell has given away all that it had.
+func (n *Node) IsRetired() bool { return n.retired.hasLeft.Load() }
+
+// AskForRevocations reports whether Tokens now has every revocation that another cell had before the call.
+func (n *Node) AskForRevocations(ctx context.Context) bool {
+	n.retired.asking.Lock()
+	defer n.retired.asking.Unlock()
+	others := n.otherCellsReplicas()
+	for _, i := range slices.Concat(rand.Perm(len(others)), rand.Perm(len(others))) { // An answer with news needs a second.
+		if ctx.Err() == nil && n.learnRevoked(others[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) otherCellsReplicas() (others []config.Replica) {
@@ -89,7 +125,8 @@ func (n *Node) askRevoked(other config.Replica, question *wire.Tokens) *wire.Tok
 
 // tellRevoked answers a replica of any cell, one question at a time, with those of its digests that are revoked here.
 func (n *Node) tellRevoked(conn *transport.Conn) {
-	if _, id := n.Deployment().HeldBy(conn.Name); id == 0 {
+	_, id := n.Deployment().HeldBy(conn.Name)
+	if _, _, noShim := n.Deployment().Shim(conn.Name); id == 0 && (noShim == nil || len(n.Deployment().Retired) == 0) {
 		return
 	}
 	if _, busy := n.askingForRevoked.LoadOrStore(conn.Name, true); busy {
@@ -97,7 +134,8 @@ func (n *Node) tellRevoked(conn *transport.Conn) {
 	}
 	defer n.askingForRevoked.Delete(conn.Name)
 	var question wire.Tokens
-	if conn.Receive(&question) != nil {
+	// A machine that the file lacks may be a retired cell's. That has no other source, so its answer must not be stale.
+	if conn.Receive(&question) != nil || id == 0 && !n.CatchUp() {
 		return
 	}
 	revoked := map[string]*wire.Signoff{}

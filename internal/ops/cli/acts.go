@@ -34,11 +34,16 @@ func (p *Program) newActsCommand() *cobra.Command {
 			acts[i], err = operator.Acts(ctx, replicas, cell)
 			return err
 		})
-		for i, cell := range deployment.Cells {
+		cells := deployment.CellNames()
+		for _, retired := range operator.SavedRemains(deployment) {
+			saved, err := retired.Acts()
+			cells, acts, errs = append(cells, retired.Cell), append(acts, saved), append(errs, err)
+		}
+		for i, cell := range cells {
 			for _, act := range acts[i] {
 				at := time.UnixMilli(act.AtMs).UTC().Format(time.RFC3339)
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%q\n", cell.Name, at, act.By, wire.KindOfAct(act), act.Why)
-				whole = append(whole, map[string]any{"cell": cell.Name, "act": json.RawMessage(protojson.Format(act))})
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%q\n", cell, at, act.By, wire.KindOfAct(act), act.Why)
+				whole = append(whole, map[string]any{"cell": cell, "act": json.RawMessage(protojson.Format(act))})
 			}
 		}
 		if *asJSON {

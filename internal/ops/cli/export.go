@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,8 @@ line, in the order that they ended. Each has a "slot": to go on where an export
 stopped, give its last slot to --after. A {task} is exported by the one cell that
 ran it, wherever its {tenant} has moved since. If a restore made that cell forget the
 move, the cells that have copies export them. So after a restore, export every cell
-from the start, and keep one line for each {tenant} and id.
+from the start, and keep one line for each {tenant} and id. A retired cell's records
+come from the files that "{name} retire" saved.
 
 The exit status is 1 if {task}s after that slot have already passed retention.
 With no --after, or with 0, it prints all that the cell still has, and that is no gap.`,
@@ -40,6 +42,14 @@ With no --after, or with 0, it prints all that the cell still has, and that is n
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		if *name == "" && len(deployment.Cells) > 1 {
 			return errors.New("there are several cells: name one with --cell")
+		}
+		if retired := (operator.Remains{Deployment: deployment, Cell: *name}); slices.Contains(operator.SavedRemains(deployment), retired) {
+			if *copies {
+				return fmt.Errorf("cell %s is retired, and its copies were not saved: ask the cells that stay", *name)
+			}
+			through, err := retired.Export(cmd.OutOrStdout(), *after)
+			fmt.Fprintf(cmd.ErrOrStderr(), "cell %s is retired, and this export has reached its slot %d\n", *name, through)
+			return err
 		}
 		cell, err := deployment.Cell(cmp.Or(*name, deployment.Cells[0].Name))
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"larchfield.example/unidose/internal/ops/balance"
 	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/once/onceclient"
@@ -25,8 +26,8 @@ func (p *Program) newRetireCommand() *cobra.Command {
 while they keep working. One of those cells inherits the ids that have yet to be used.
 It then takes the cell out of DIR/{name}.toml, whose comments are written afresh.
 
-Every cell must be up. If it is interrupted, run it again. The cell's trail, acts and
-export stay on its disks, so save those that you need first.`,
+Every cell must be up. If it is interrupted, run it again. The cell's export, trail and
+acts are saved in DIR/retired/CELL, where those three commands go on reading them.`,
 		Example: `  {name} retire run b`,
 		Args:    cobra.ExactArgs(2),
 	}
@@ -36,6 +37,9 @@ export stay on its disks, so save those that you need first.`,
 			heir, err := p.emptyCell(ctx, mover.Remote{Deployment: d, Client: replicas, Patience: patience}, name, out)
 			if err != nil {
 				return err
+			}
+			if err := (operator.Remains{Deployment: d, Cell: name}).Save(ctx, replicas, patience); err != nil {
+				return fmt.Errorf("%w\ncell %s is not retired yet: run this again", err, name)
 			}
 			if d, err = config.Load(p.App, d.Dir); err != nil { // It may have been edited meanwhile.
 				return err
@@ -51,6 +55,9 @@ export stay on its disks, so save those that you need first.`,
 			return err
 		}
 		out.Printf("Cell %s is retired, and cell %s is its heir.", name, d.Heirs()[name])
+		if saved := (operator.Remains{Deployment: d, Cell: name}); slices.Contains(operator.SavedRemains(d), saved) {
+			out.Printf("Its export, trail and acts are in %s. No backup has that folder, so keep a copy.", saved.Dir())
+		}
 		if bundles > 0 {
 			out.Print("Copy every other host's bundle to it afresh.")
 		}

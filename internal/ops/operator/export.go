@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -36,9 +37,7 @@ func Export(to io.Writer, after uint64, read func(after uint64) (onceclient.Expo
 		if <-page.done; page.err != nil {
 			return after, errors.Join(gap, page.err)
 		}
-		if after > 0 && page.Expired > after {
-			gap = fmt.Errorf("slots %d to %d had passed retention, and are missing", after+1, page.Expired)
-		}
+		gap = cmp.Or(gapAfter(after, page.Export), gap)
 		last = min(last, page.Last)
 		asked = askAhead(asked[1:], page, last, read)
 		if _, err := to.Write(page.lines); err != nil {
@@ -47,6 +46,13 @@ func Export(to io.Writer, after uint64, read func(after uint64) (onceclient.Expo
 		after = page.Through
 	}
 	return after, gap
+}
+
+func gapAfter(after uint64, page onceclient.Export) error {
+	if after > 0 && page.Expired > after {
+		return fmt.Errorf("slots %d to %d had passed retention, and are missing", after+1, page.Expired)
+	}
+	return nil
 }
 
 // askAhead asks for two more pages for each that was rightly foreseen, so that wrong guesses cost little.

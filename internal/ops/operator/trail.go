@@ -33,8 +33,14 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 	asking.Wait()
 	// An event may name only a task, as an early cancellation does. A cell that lacks the task has left it out.
 	// So has every cell one that names only a docket, which has no record there to say whose it is.
-	all := slices.Concat(byCell...)
+	all, remains := slices.Concat(byCell...), SavedRemains(deployment)
 	ids := placedIDs(all)
+	for _, retired := range remains {
+		if subject != "" {
+			saved, _ := retired.trail(tenant, subject, nil) // The second reading tells of any error.
+			all = append(all, saved...)
+		}
+	}
 	for _, entry := range all {
 		if subject != "" && entry.IsOfADocket() {
 			ids[entry.ID] = true
@@ -57,6 +63,10 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 		})
 	}
 	asking.Wait()
+	for _, retired := range remains {
+		saved, err := retired.trail(tenant, subject, ids)
+		byCell, errs = append(byCell, saved), append(errs, err)
+	}
 	// Each cell that a task has been in says who placed it.
 	placed := map[trail.Entry]bool{}
 	entries := slices.DeleteFunc(slices.Concat(byCell...), func(entry trail.Entry) (repeated bool) {
@@ -92,6 +102,14 @@ type trailReader struct {
 
 // read returns all of a cell's pages, or those before an error. ids are those of a [trail.Query].
 func (r trailReader) read(ctx context.Context, cell config.Cell, ids []string) (entries []trail.Entry, err error) {
+	err = r.eachPage(ctx, cell, ids, func(page []trail.Entry) error {
+		entries = append(entries, page...)
+		return nil
+	})
+	return entries, err
+}
+
+func (r trailReader) eachPage(ctx context.Context, cell config.Cell, ids []string, take func([]trail.Entry) error) error {
 	query := url.Values{r.app.Words.Tenant: {r.tenant}, r.app.Words.Subject: {r.subject}, "copies": {"true"}, "ids": {strings.Join(ids, ",")}}
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	for {
@@ -103,10 +121,10 @@ func (r trailReader) read(ctx context.Context, cell config.Cell, ids []string) (
 			err = r.app.Unmarshal(body, &page)
 		}
 		if cancel(); err != nil {
-			return entries, fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
+			return fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
 		}
-		if entries = append(entries, page.Entries...); page.Next == 0 {
-			return entries, nil
+		if err := take(page.Entries); err != nil || page.Next == 0 {
+			return err
 		}
 		query.Set("after", strconv.FormatUint(page.Next, 10))
 	}

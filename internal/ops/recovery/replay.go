@@ -203,8 +203,12 @@ func (r Replay) nameLostTime(ctx context.Context, rememberedUS int64) error {
 	r.Say("the lost time is from %s until the cell serves: senders must send its %s again, since no log gives those back", from, r.App.Recovery.Unlogged)
 	known, err := r.Cells.Tenancies(ctx, r.Cell)
 	for _, tenant := range known.GetList() {
-		if tenant.Orphaned && !homes.IsRest(tenant.Home.Tenant) {
-			r.Say("for %s the lost time is from the beginning, since its state was lost with a retired cell", tenant.Home.Tenant)
+		whom := tenant.Home.Tenant
+		if cell, isRest := homes.CutRest(whom); isRest {
+			whom = r.App.Say("each {tenant} that was in cell ") + cell
+		}
+		if tenant.Orphaned {
+			r.Say("for %s the lost time is from the beginning, since its state was lost with a retired cell", whom)
 		}
 	}
 	return err

@@ -22,6 +22,8 @@ type Retired struct {
 	Name string `toml:"name"`
 	// Heir serves the tenants that began there, and have never moved by themselves.
 	Heir string `toml:"heir"`
+	// Saved says that its export, trail and acts are in the deployment's folder. Builds before format 14 saved none.
+	Saved bool `toml:"saved"`
 }
 
 // Heirs has that of each retired cell.

@@ -18,6 +18,6 @@ func Retire(d *config.Deployment, name, heir string) error {
 			d.Retired[i].Heir = heir
 		}
 	}
-	d.Retired = append(d.Retired, config.Retired{Name: name, Heir: heir})
+	d.Retired = append(d.Retired, config.Retired{Name: name, Heir: heir, Saved: true})
 	return d.Save()
 }
