@@ -24,6 +24,12 @@ type Recovery struct {
 	// and from its replies, by the names of their calls. With it, reconcile finds a system that did other than it was
 	// asked. It must be deterministic, and may return nil.
 	Sent func(call string, request any, replies map[string]json.RawMessage) map[string]any
+	// Noted has, by a call's name, further members of its request. The rules keep each in a [Task.Note] of the same name,
+	// since it depends on another task.
+	Noted map[string][]string
+	// Outlasts reports whether a call with this request counts toward something for longer than retention, such as a tally.
+	// With it, unfence brings back a forgotten task that made such a call, however old the task is.
+	Outlasts func(call string, request json.RawMessage) bool
 	// Follows has, by a call's name, another whose reply the rules always have before they make
 	// it. Logs that have the first and lack the second are not whole.
 	Follows map[string]string
@@ -80,7 +86,7 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
-		Rebuilds: a.Recovery.Rebuild != nil, Unlogged: a.Recovery.Unlogged, Owes: a.Recovery.Owes, Ends: a.Recovery.Ends,
+		Rebuilds: a.Recovery.Rebuild != nil, Unlogged: a.Recovery.Unlogged, Owes: a.Recovery.Owes, Ends: a.Recovery.Ends, Outlasts: a.Recovery.Outlasts,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
 	var names, systems []string
@@ -121,6 +127,11 @@ func (r *rules[R]) Sent(call int, task *wire.Task) string {
 	members := r.Recovery.Sent(r.specs[call].Name, request, replies)
 	if len(members) == 0 {
 		return ""
+	}
+	for _, name := range r.Recovery.Noted[r.specs[call].Name] {
+		if note := noteIn(task.Notes, name); note != nil {
+			members[name] = note
+		}
 	}
 	encoded, _ := json.Marshal(members)
 	return string(encoded)

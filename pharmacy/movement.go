@@ -179,6 +179,8 @@ func (m movement) record(t *once.Task) error {
 		}
 		if cents = -named.drug.PriceCents * m.quantity; !named.hasPrice {
 			t.Raise(unknownPrice)
+		} else if cents != 0 {
+			t.Note(amountCents, cents)
 		}
 	}
 	if billing.Expect(t, cents != 0); cents != 0 {

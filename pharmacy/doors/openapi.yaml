@@ -1518,6 +1518,7 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
         effect: {$ref: "#/components/schemas/Effect"}
+        amount_cents: {type: integer, format: int64, description: What a return has credited. It is negative.}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}

@@ -10,9 +10,10 @@ type Recovery struct {
 	// Rebuilds says that the rules can rebuild a forgotten task.
 	Rebuilds bool
 	Unlogged string
-	// Owes and Ends may be nil.
-	Owes func(call string, replies map[string]json.RawMessage) bool
-	Ends func(call string, reply json.RawMessage) bool
+	// Owes, Ends and Outlasts may be nil.
+	Outlasts func(call string, request json.RawMessage) bool
+	Owes     func(call string, replies map[string]json.RawMessage) bool
+	Ends     func(call string, reply json.RawMessage) bool
 	// Counts is by the system's name.
 	Counts map[string]Count
 	// Details and ReplyByHand are both set, or neither.

@@ -100,7 +100,7 @@ func TestAnOverrideInAForgottenStayChangesNoDosesSeat(t *testing.T) {
 			d.move(cell)
 			d.serve(fmt.Sprint("before", stay))
 			if stay == overriddenIn {
-				tooMuch := d.owner().Order("first", "ann", "saline")
+				tooMuch := d.owner().Order("first", "another", "saline")
 				tooMuch.Quantity = 1000
 				d.owner().Offer(tooMuch)
 				d.work(100)

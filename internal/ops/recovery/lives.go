@@ -88,7 +88,7 @@ func (s *search) findLives() error {
 			acted := slices.IndexFunc(lines, func(line outside.Action) bool { return !actionlog.IsHarmless(s.App, line.Call) })
 			// Of the older lives only the last can owe a call, since an id is not given up until then.
 			end, last := &lines[len(lines)-1], i == len(lives)-1
-			covered := s.cell.IsRecent(end) || last && s.isCovered(end)
+			covered := s.cell.IsRecent(end) || last && (s.isCovered(end) || s.outlasting[task])
 			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
 			}
@@ -99,7 +99,7 @@ func (s *search) findLives() error {
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
 				for _, name := range s.callsOwed(lines) {
-					s.noteCaller(name, &lines[acted], true)
+					s.noteCaller(name, &lines[acted])
 				}
 			}
 			tenant, _, _ := callid.Parse(end.Call)

@@ -19,7 +19,6 @@ import (
 
 // An emptyLog has no action, and no shim can speak for it.
 type emptyLog struct {
-	marked bool
 	// caller is the id of a forgotten call that one to its instance followed, or may have.
 	caller string
 }
@@ -48,7 +47,7 @@ func (s *search) checkMarks(found surveyedLog) {
 			s.unproven[label] = found.reached[label]
 		}
 		if isEmpty {
-			s.empty[label] = &emptyLog{marked: marked}
+			s.empty[label] = &emptyLog{}
 		}
 	}
 }
@@ -57,6 +56,12 @@ func (s *search) checkMarks(found surveyedLog) {
 // A stale one and the whole one of a cell that was lost earlier can be the same in every byte: see journal/logs-on-a-word.md.
 func (s *search) takeWord() (labels []string, err error) {
 	labels = slices.Sorted(maps.Keys(s.unproven))
+	var unmarked []string
+	for _, in := range s.scope.instances {
+		if s.markOf(in) == "" && slices.Contains(labels, in.Label()) && !s.isHarmless(in.System) {
+			unmarked = append(unmarked, in.Label())
+		}
+	}
 	for _, label := range labels {
 		end := "it has no dated call of this cell"
 		if us := s.lastCallUS(label); us != 0 {
@@ -65,9 +70,13 @@ func (s *search) takeWord() (labels []string, err error) {
 		s.Say("%s: only your word shows that this log is whole; %s", label, end)
 	}
 	if len(labels) > 0 && s.Confirm != nil {
-		err = s.Confirm()
+		err = s.Confirm(unmarked)
 	}
 	return labels, err
+}
+
+func (s *search) isHarmless(system string) bool {
+	return !slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return !spec.Harmless && callid.System(spec.Name) == system })
 }
 
 // lastCallUS goes by the log's own clock.
@@ -96,10 +105,10 @@ func (s *search) getsFirstCalls(in *wire.Instance) bool {
 	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && callid.System(spec.Name) == in.System })
 }
 
-// noteCaller is told of a call that the logs lack, and that may have followed a forgotten line. An owed one was sure to.
-func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
+// noteCaller is told of a call that the logs lack, and that may have followed a forgotten line.
+func (s *search) noteCaller(name string, after *outside.Action) {
 	for _, label := range s.logsOf(callid.System(name), callid.Tenant(after.Call)) {
-		if log := s.empty[label]; log != nil && (owed || !log.marked) {
+		if log := s.empty[label]; log != nil {
 			log.caller = after.Call
 		}
 	}
@@ -114,7 +123,7 @@ func (s *search) findCallersAfterHarmless(found surveyedLog) error {
 	for _, in := range found.instances {
 		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return forgotten }, func(line *pickedLine) {
 			for _, name := range s.callsAfter(&line.Action) {
-				s.noteCaller(name, &line.Action, false)
+				s.noteCaller(name, &line.Action)
 			}
 		})
 		if err != nil {

@@ -115,12 +115,12 @@ func TestAPersonIsAskedForEachLogThatNothingShowsWholeAndTheActRecordsIt(t *test
 	w.dispense("lost", "bob", et.Priced)
 	w.restore(backup)
 	r, said := w.newReplay(), ""
-	r.Logs, r.Confirm = stale, func() error { return errors.New("no") }
+	r.Logs, r.Confirm = stale, func([]string) error { return errors.New("no") }
 	r.Say = func(format string, args ...any) { said += fmt.Sprintf(format, args...) }
 	if err := r.Run(t.Context()); err == nil || w.Halt() == "" || !strings.Contains(said, "cabinet: only your word shows that this log is whole; this cell's last call in it is of 20") {
 		t.Fatalf("the replay ended with %v, the halt is %q, and it said %q", err, w.Halt(), said)
 	}
-	w.unfence(func(r *recovery.Replay) { r.Confirm = func() error { return nil } })
+	w.unfence(func(r *recovery.Replay) { r.Confirm = func([]string) error { return nil } })
 	w.wantCounted("bob", 1, 0)
 	acts, _, err := engine.DecodeActs(w.ActsAfter(0), math.MaxInt)
 	if err != nil || !slices.ContainsFunc(acts, func(act *wire.Act) bool { return slices.Contains(act.GetUnfence().GetOnWord(), "cabinet") }) {

@@ -76,8 +76,9 @@ type Replay struct {
 	// Say is told of each stage, and Random gives the ids of the run and the act.
 	Say    func(format string, args ...any)
 	Random func() uint64
-	// Confirm asks a person whether the logs just named are whole. Where it is nil, to have given them is that word.
-	Confirm func() error
+	// Confirm gets the operator's word that the logs just named are whole. It is given the labels of those that are
+	// of a system which changes something, and can't have the mark. Where it is nil, to have given them is that word.
+	Confirm func(unmarked []string) error
 	// Serial says that Cells may be used only by the goroutine that calls Run.
 	Serial bool
 }

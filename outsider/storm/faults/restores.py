@@ -79,7 +79,7 @@ class Restores:
         """The command is killed while it reads the logs, and twice while it replays them, once along with the leader. It is run again."""
         cell = self._deployment.nodes[replicas[0]]["cell"]
         # These logs are whole, and for a system without settle only the operator can say so.
-        flags = [*flags, *(f"--despite={system['name']}:pending" for system in self._deployment.config["system"] if not system["settle"])]
+        flags = [*flags, *(f"--despite={system['name']}:{sign}" for system in self._deployment.config["system"] if not system["settle"] for sign in ("pending", "unproven"))]
         for stage, with_leader in ("holding", False), ("replaying", True), ("replaying", False):
             victims = self._replicas()[:with_leader]
             argv = [self._deployment.binary, "unfence", self._deployment.folder, cell, *flags]

@@ -105,7 +105,7 @@ func (h *Homes) follower(name string, rest *wire.Tenancy) *wire.Tenancy {
 	return &wire.Tenancy{
 		Home: home, SincePosition: rest.SincePosition, SecondSet: rest.SecondSet, Stay: rest.Stay, Received: rest.Received, SkippedMoves: rest.SkippedMoves,
 		ForgottenMs: rest.ForgottenMs, PassedOverMs: rest.PassedOverMs, LostUntilMs: rest.LostUntilMs, ArrivedAfterLostMs: rest.ArrivedAfterLostMs,
-		Shelter: proto.CloneOf(rest.Shelter), ShelteredAtMs: rest.ShelteredAtMs,
+		Shelter: proto.CloneOf(rest.Shelter), ShelteredAtMs: rest.ShelteredAtMs, Orphaned: rest.Orphaned,
 		Feed: &wire.Feed{Runs: proto.CloneOf(rest.Feed).GetRuns()},
 	}
 }
