@@ -99,7 +99,7 @@ func (s *search) findLives() error {
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
 				for _, name := range s.callsOwed(lines) {
-					s.noteCaller(name, &lines[acted])
+					s.noteCaller(name, &lines[acted], true)
 				}
 			}
 			tenant, _, _ := callid.Parse(end.Call)

@@ -19,6 +19,9 @@ import (
 
 // An emptyLog has no action, and no shim can speak for it.
 type emptyLog struct {
+	marked bool
+	// mayHaveCaller says that a call to its instance may have followed a forgotten one.
+	mayHaveCaller bool
 	// caller is the id of a forgotten call that one to its instance followed, or may have.
 	caller string
 }
@@ -42,12 +45,11 @@ func (s *search) checkMarks(found surveyedLog) {
 		case isEmpty && s.getsFirstCalls(in):
 			s.suspect(label+":empty", "%s", s.App.Say("its log is empty, though each {task} begins there, and nothing shows that it was idle"))
 		}
-		s.restsOnHorizon = s.restsOnHorizon || !marked && s.getsFirstActs(in)
 		if (isEmpty || mark == "") && !s.hasWordFor(label) {
 			s.unproven[label] = found.reached[label]
 		}
 		if isEmpty {
-			s.empty[label] = &emptyLog{}
+			s.empty[label] = &emptyLog{marked: marked}
 		}
 	}
 }
@@ -56,10 +58,11 @@ func (s *search) checkMarks(found surveyedLog) {
 // A stale one and the whole one of a cell that was lost earlier can be the same in every byte: see journal/logs-on-a-word.md.
 func (s *search) takeWord() (labels []string, err error) {
 	labels = slices.Sorted(maps.Keys(s.unproven))
-	var unmarked []string
+	var risky []string
 	for _, in := range s.scope.instances {
-		if s.markOf(in) == "" && slices.Contains(labels, in.Label()) && !s.isHarmless(in.System) {
-			unmarked = append(unmarked, in.Label())
+		mayBeASpares := s.empty[in.Label()] != nil && s.empty[in.Label()].mayHaveCaller
+		if (s.markOf(in) == "" || mayBeASpares) && slices.Contains(labels, in.Label()) && !s.isHarmless(in.System) {
+			risky = append(risky, in.Label())
 		}
 	}
 	for _, label := range labels {
@@ -70,7 +73,7 @@ func (s *search) takeWord() (labels []string, err error) {
 		s.Say("%s: only your word shows that this log is whole; %s", label, end)
 	}
 	if len(labels) > 0 && s.Confirm != nil {
-		err = s.Confirm(unmarked)
+		err = s.Confirm(risky)
 	}
 	return labels, err
 }
@@ -87,12 +90,6 @@ func (s *search) lastCallUS(label string) (us int64) {
 	return us
 }
 
-func (s *search) getsFirstActs(in *wire.Instance) bool {
-	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool {
-		return !spec.Harmless && s.isFirstAct(spec) && callid.System(spec.Name) == in.System
-	})
-}
-
 // hasWordFor reports whether the operator has said that the log is whole, in answer to another sign.
 func (s *search) hasWordFor(label string) bool {
 	return slices.Contains(s.Despite, label+":unmarked") || slices.Contains(s.Despite, label+":empty")
@@ -105,11 +102,13 @@ func (s *search) getsFirstCalls(in *wire.Instance) bool {
 	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && callid.System(spec.Name) == in.System })
 }
 
-// noteCaller is told of a call that the logs lack, and that may have followed a forgotten line.
-func (s *search) noteCaller(name string, after *outside.Action) {
+// noteCaller is told of a call that the logs lack, and that may have followed a forgotten line. An owed one was sure to.
+func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 	for _, label := range s.logsOf(callid.System(name), callid.Tenant(after.Call)) {
-		if log := s.empty[label]; log != nil {
+		if log := s.empty[label]; log != nil && (owed || !log.marked) {
 			log.caller = after.Call
+		} else if log != nil {
+			log.mayHaveCaller = true
 		}
 	}
 }
@@ -123,7 +122,7 @@ func (s *search) findCallersAfterHarmless(found surveyedLog) error {
 	for _, in := range found.instances {
 		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return forgotten }, func(line *pickedLine) {
 			for _, name := range s.callsAfter(&line.Action) {
-				s.noteCaller(name, &line.Action)
+				s.noteCaller(name, &line.Action, false)
 			}
 		})
 		if err != nil {

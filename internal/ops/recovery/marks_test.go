@@ -127,3 +127,28 @@ func TestAPersonIsAskedForEachLogThatNothingShowsWholeAndTheActRecordsIt(t *test
 		t.Errorf("the acts are %v (%v)", acts, err)
 	}
 }
+
+func TestAWordIsNeededForJustTheLogsThatMayLackAnAct(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit func(*ward) func(*recovery.Replay)
+		want []string
+	}{
+		"no system has settle": {func(*ward) func(*recovery.Replay) { return all() }, []string{"billing", "cabinet", "register"}},
+		"each log is marked":   {func(w *ward) func(*recovery.Replay) { return w.settling }, nil},
+		"the cabinet's is a blank spare's": {func(w *ward) func(*recovery.Replay) {
+			return all(w.settling, giving("cabinet", w.markLine("cabinet")))
+		}, []string{"cabinet"}},
+	} {
+		w := newWard(t)
+		backup := w.Backup()
+		w.dispense("lost", "ann", et.Free)
+		w.restore(backup)
+		var asked []string
+		w.unfence(c.edit(w), func(r *recovery.Replay) {
+			r.Confirm = func(risky []string) error { asked = risky; return nil }
+		})
+		if slices.Sort(asked); !slices.Equal(asked, c.want) {
+			t.Errorf("%s: a word was needed for %q", name, asked)
+		}
+	}
+}

@@ -76,9 +76,9 @@ type Replay struct {
 	// Say is told of each stage, and Random gives the ids of the run and the act.
 	Say    func(format string, args ...any)
 	Random func() uint64
-	// Confirm gets the operator's word that the logs just named are whole. It is given the labels of those that are
-	// of a system which changes something, and can't have the mark. Where it is nil, to have given them is that word.
-	Confirm func(unmarked []string) error
+	// Confirm gets the operator's word that the logs just named are whole. It is given the labels of those that may lack
+	// an act: one that can't have the mark, or an empty one that a forgotten task may have called. Where it is nil, to have given them is that word.
+	Confirm func(risky []string) error
 	// Serial says that Cells may be used only by the goroutine that calls Run.
 	Serial bool
 }
@@ -178,7 +178,7 @@ func (r Replay) show(ctx context.Context, found *search, lift *wire.Fence) (err 
 			return err
 		}
 	}
-	return nil
+	return found.showLostFacts(ctx, lift)
 }
 
 func (r Replay) lift(ctx context.Context, found *search, lift *wire.Fence) error {

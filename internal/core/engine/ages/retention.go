@@ -143,6 +143,12 @@ func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
 	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
 }
 
+// MayRepeatFact reports whether a fact of that date, or of none, may have been recorded, and then forgotten or lost.
+func (a *Ages) MayRepeatFact(tenant string, undated bool, datedNS int64) bool {
+	forgottenMS := max(a.ForgottenMS(tenant), a.PassedOverMS(tenant), a.LostUntilMS(tenant))
+	return forgottenMS != 0 && (undated || datedNS <= forgottenMS*ondisk.NsPerMS)
+}
+
 // AllFormerlyAgreed has even those that FormerlyAgreed leaves out, and that the next change will drop.
 func (a *Ages) AllFormerlyAgreed() []*wire.FormerlyAgreed { return *a.formerlyAgreed }
 
