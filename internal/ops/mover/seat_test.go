@@ -100,6 +100,10 @@ func TestAnOverrideInAForgottenStayChangesNoDosesSeat(t *testing.T) {
 			d.move(cell)
 			d.serve(fmt.Sprint("before", stay))
 			if stay == overriddenIn {
+				d.owner().Offer(d.owner().Order("small", "another", "saline"))
+				for range 5 {
+					d.work(100)
+				}
 				tooMuch := d.owner().Order("first", "another", "saline")
 				tooMuch.Quantity = 1000
 				d.owner().Offer(tooMuch)

@@ -12,7 +12,7 @@ import (
 )
 
 // prescribe sends, or confirms, a course of ann's saline that began then.
-func (w *ward) prescribe(start time.Time, maxDoses int64) {
+func (w *ward) prescribe(start time.Time, maxDoses pharmacy.Limit) {
 	w.t.Helper()
 	w.Tick(time.Second)
 	terms := &pharmacy.Terms{
