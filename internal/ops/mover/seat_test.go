@@ -112,7 +112,6 @@ func TestAnOverrideInAForgottenStayChangesNoDosesSeat(t *testing.T) {
 				for range 5 {
 					d.work(100)
 				}
-				d.released = append(d.released, "first~o")
 			}
 			d.serve(fmt.Sprint("after", stay))
 		}
