@@ -24,3 +24,8 @@
 [Logs on a word](../logs-on-a-word.md) has since ended the second, narrowed the first, and proved the rest.
 
 **Tests.** `operator/pending_test.go`, and the simulator's check of short logs.
+
+## At format 14
+
+An independent test of a0470668 showed the rest on real processes: a script's stale log, or a blank spare's, passed with no word. `unfence` now refuses until a script gives `--despite SYSTEM:unproven` for each log that may lack an action.
+That costs one flag for each such system, at a site that lost its shims' disks and has no `settle`. The cell still can't tell a stale log from a whole one. `TestAWordIsNeededForJustTheLogsThatMayLackAnAct` shows which logs are asked for.
