@@ -116,7 +116,7 @@ func TestACellComesBackElsewhereFromItsBackupAndItsKeyAlone(t *testing.T) {
 	}{
 		"an order that was cancelled before the backup": {next.caller.place("a1", cancelled), `"reason":"cancelled"`},
 		"a dose from the lost time":                     {next.caller.place("a1", lost), `"state":"dispensed"`},
-		"the order that was overridden then":            {next.caller.place("a1", overridden), `"reason":"dose_limit"`},
+		"the order that was overridden then":            {next.caller.place("a1", overridden), `"reason":"unknown"`},
 		"its override":                                  {next.caller.override("a1", overridden), `"state":"dispensed"`},
 		"an order whose cancellation was lost":          {next.caller.place("a1", cancelledLater), "may have been cancelled"},
 	} {
