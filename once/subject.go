@@ -109,7 +109,7 @@ func (s *Server[R]) ChangeSubject(ctx context.Context, grant Grant, c SubjectCha
 		return nil, &FieldError{Field: "date", Problem: "is required, or a resend could undo a later link"}
 	}
 	change := wire.Marshal(&wire.SubjectChange{Other: c.Other, Undo: c.Undo, CutOff: c.CutOff, Reach: wire.CutOff_Reach(c.Reach)})
-	return typedSubject(s.host.Service.Revise(ctx, grant, subjectQuery(c.Query), change, c.Dated, c.Why))
+	return typedSubject(s.host.Service.Revise(ctx, grant, service.Change{DocketQuery: subjectQuery(c.Query), Encoded: change, Dated: c.Dated, Why: c.Why}))
 }
 
 // ReadSubject waits for no task.

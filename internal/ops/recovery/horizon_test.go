@@ -103,7 +103,14 @@ func TestATimeOfLossThatTheLogsOrTheDisksContradictIsRefused(t *testing.T) {
 			w.dispense("lost", "ann", et.Free)
 		}
 		loss := w.Now
-		w.restore(backup)
+		if sign == "the disks" { // They start with a roll call, which the witness answers.
+			backup.CallRoll("shim")
+			seen := &wire.Point{Cell: "a", Stretch: 99, Index: 150, AtMs: loss.UnixMilli()}
+			backup.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Witness: "shim", Point: seen, RollCall: backup.Summons("shim")}}})
+			w.Cell = backup
+		} else {
+			w.restore(backup)
+		}
 		inEarnest := func(r *recovery.Replay) {
 			if r.Despite = nil; sign == "a marked log" {
 				w.settling(r)
