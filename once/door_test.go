@@ -236,5 +236,3 @@ func TestAReplicaThatIsLeavingGivesNoRefusalThatItsTrailWouldLack(t *testing.T) 
 	c.token = "false"
 	c.ask("GET /v1/stores/t/sales/1", "", http.StatusServiceUnavailable)
 }
-
-func (*counter) IsRetired() bool { return false }

@@ -49,8 +49,6 @@ type deployed struct {
 
 func (d deployed) Deployment() *config.Deployment { return d.deployment }
 
-func (deployed) IsRetired() bool { return false }
-
 func doorOf(t *testing.T, node Node) (door http.Handler, token string) {
 	dir := t.TempDir()
 	if err := access.Init(pharmacy.Definition, dir); err != nil {
