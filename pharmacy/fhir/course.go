@@ -42,7 +42,7 @@ var courseElements = []element{
 	honoured(doseAndRate+".doseRange.low", "Must be no more than the quantity.").of(measured),
 	honoured(doseAndRate+".doseRange.high", "Checked against the quantity, as one dose. It is required.").of(measured),
 	honoured("dispenseRequest.dispenseInterval", "The least time between two doses.").of(measured),
-	honoured("dispenseRequest.numberOfRepeatsAllowed", "One less than `max_doses`."),
+	honoured("dispenseRequest.numberOfRepeatsAllowed", "One less than `max_doses`. Beside a frequency, 0 needs a count or an end, and then says nothing."),
 	honoured("dispenseRequest.quantity", "The most for one dose. Without it, that is as many items as the dose needs.").of(measured),
 	harmless("dispenseRequest.performer"),
 }
@@ -67,22 +67,34 @@ func kindAt(vocabulary *intake.Vocabulary, intent string) intake.Kind {
 
 func (t *translation) isPrescription() bool { return t.Kind() == intake.Prescription }
 
-// prescriptionsNamed returns the id of each MedicationRequest that this one is based on. An identifier
-// is surer than a reference, which may be to the sender's own server.
+// prescriptionsNamed returns the id of each MedicationRequest that this one is based on.
 func (t *translation) prescriptionsNamed() (ids []string) {
 	for _, parent := range t.BasedOn {
-		given, found := identifierOf(parent), requestReference.FindStringSubmatch(text(parent.Reference))
-		isOfAnotherType := parent.Type != nil && *parent.Type != root ||
-			parent.Reference != nil && found == nil && !conditionalReference.MatchString(*parent.Reference)
-		switch {
-		case isOfAnotherType:
-		case given != nil && (found == nil || t.keys.present.fits(*given, []r4.Identifier{*given})):
-			ids = append(ids, idIn(text(given.Value)))
-		case found != nil:
-			ids = append(ids, orderID(found[1]))
+		if id, _ := t.requestIn(parent); id != "" {
+			ids = append(ids, id)
 		}
 	}
 	return slices.Compact(ids)
+}
+
+// requestIn returns the id of the MedicationRequest that a reference names, or "". An identifier that fits the hospital's key is
+// surer than a reference, which may be to the sender's own server. mayBeKey is false if there is only one that says it is another number.
+func (t *translation) requestIn(named r4.Reference) (id string, mayBeKey bool) {
+	given, found := identifierOf(named), requestReference.FindStringSubmatch(text(named.Reference))
+	isOfAnotherType := named.Type != nil && *named.Type != root ||
+		named.Reference != nil && found == nil && !conditionalReference.MatchString(*named.Reference)
+	switch key := t.keys.present.key; {
+	case isOfAnotherType:
+	case given != nil && key.fits(*given, []r4.Identifier{*given}):
+		return idIn(text(given.Value)), true
+	case found != nil:
+		return orderID(found[1]), true
+	case given != nil && isURI(string(key)):
+		return idIn(text(given.Value)), text(given.System) == ""
+	case given != nil:
+		return idIn(text(given.Value)), !isPlacers(*given) && !isFillers(*given)
+	}
+	return "", false
 }
 
 // readTaking reads which prescription a dose is taken against, and by whom.
@@ -116,7 +128,7 @@ func asOfIn(resource node) string {
 const needsAsOf = "is required, with a time and a zone: it puts a prescription's messages in order"
 
 // readTerms is for a prescription whose elements have been read.
-func (t *translation) readTerms(order pharmacy.Order) *pharmacy.Change {
+func (t *translation) readTerms(order pharmacy.Order) (*pharmacy.Change, intake.Course) {
 	asOf := asOfIn(t.sent)
 	if asOf == "" {
 		t.Malformed(lastUpdatedPath, needsAsOf)
@@ -124,17 +136,22 @@ func (t *translation) readTerms(order pharmacy.Order) *pharmacy.Change {
 	if interval := t.DispenseRequest.DispenseInterval; interval != nil {
 		t.Interval(t.length(*interval, dispensePath+".dispenseInterval"))
 	}
-	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil {
+	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats == 0 {
+		t.NoRefills(dispensePath + ".numberOfRepeatsAllowed")
+	} else if repeats != nil {
 		t.MaxDoses(dispensePath+".numberOfRepeatsAllowed", strconv.Itoa(*repeats+1))
 	}
 	written, _ := pharmacy.ParseDate(order.OrderedAt)
-	course := t.Course(root+".dosageInstruction.timing", written)
+	changed, _ := pharmacy.ParseDate(asOf)
+	course := t.Course(root+".dosageInstruction.timing", written, changed)
 	if course.MaxDoses == 1 && len(t.prescriptionsNamed()) > 0 {
 		t.Refuse(root+".intent", "must be instance-order for a dose that is based on a prescription")
 	}
 	change := t.keys.present.prescribing(resend.ChangeOf(order, course, asOf))
 	change.Status = &pharmacy.Status{Status: pharmacy.Active, AsOf: asOf, Why: "the status is active"}
-	return change
+	change.Terms.Visit, change.Wording.KeepsVisit = t.visit(), true
+	change.Wording.KeepsStart = course.MayKeepStart && !t.sent.get("authoredOn").exists() && course.Begins.Equal(written)
+	return change, course
 }
 
 func (t *translation) length(d r4.Duration, path string) intake.Amount {
