@@ -43,6 +43,8 @@ type Arrival[R any] struct {
 	// MayRepeat says that the fact is dated before a restore, or past the retention. It may then have been
 	// recorded and forgotten, so the rules must make no call that they may have made already.
 	MayRepeat bool
+	// Logged has, by the call's name, the requests that the action logs showed of it after a restore.
+	Logged map[string]json.RawMessage
 	// Subject is the fact's own, and Ahead how far a sender's clock may be from the cell's.
 	Subject Subject
 	Ahead   time.Duration
@@ -68,6 +70,12 @@ func (p *program[R]) Receive(known identity.Arrival) (request []byte) {
 	request = []byte{}
 	defer contain("Receive", nil)
 	arrival := Arrival[R]{MayRepeat: known.MayRepeat, Subject: subjectOf(known.Subject), Ahead: time.Duration(known.AheadMS) * time.Millisecond}
+	if len(known.Logged) > 0 {
+		arrival.Logged = map[string]json.RawMessage{}
+	}
+	for _, attempt := range known.Logged {
+		arrival.Logged[callid.Name(attempt.Call)] = attempt.Request
+	}
 	if other := new(R); len(known.Named) > 0 && decodeWhole(p.task.copies.bytes(known.Named), other) == nil {
 		arrival.Named = other
 	}

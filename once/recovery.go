@@ -19,6 +19,7 @@ type Recovery struct {
 	// Rebuild returns the request, of the App's type, of a forgotten task that made the call with
 	// this request at this time. It returns nil for a call that does not say enough. Like the
 	// rules it must be deterministic, and App.Same should overlook what a log can't give back.
+	// If the system's mapping leaves out fields that Rebuild reads, the request's member "unsent" lists them.
 	Rebuild func(call string, request json.RawMessage, at time.Time) any
 	// Sent returns the members of a call's request, as far as they follow from the task's request, of the App's type,
 	// and from its replies, by the names of their calls. With it, reconcile finds a system that did other than it was

@@ -33,6 +33,9 @@ func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err erro
 	if c.Tallied, err = prescriptions.Tally(t, o.prescription); err != nil {
 		return c, err
 	}
+	if err := c.addStrays(t, o); err != nil {
+		return c, err
+	}
 	c.judgeEarly(o.patient)
 	terms := c.Terms.Terms
 	if most := terms.GetMaxDoses(); most > 0 && dosesIn(c.Tallied) >= most && !passed {

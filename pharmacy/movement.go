@@ -82,6 +82,7 @@ func receive(o *order, arrival once.Arrival[order]) {
 	case m.happenedAt().Nanosecond() == 0: // A time with no fraction stands for its whole second.
 		m.LatestDoseMs += min(time.Second-time.Millisecond, arrival.Ahead).Milliseconds()
 	}
+	m.LoggedPriceCents = m.priceIn(arrival.Logged[billing.Name()])
 	switch named := arrival.Named; {
 	case named == nil:
 	case !slices.Contains(ids, named.patient) || named.chartedDrug() != m.chartedDrug():
@@ -274,6 +275,9 @@ func doseOf(t *once.Task, past *once.Past[order]) *pastDose {
 		return nil
 	}
 	dose.hasPrice = dose.drug.UnmarshalJSON(past.Reply(formulary)) == nil
+	if price := dose.asMovement().LoggedPriceCents; price > 0 {
+		dose.drug.PriceCents, dose.hasPrice = price, true
+	}
 	return dose
 }
 

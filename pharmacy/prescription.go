@@ -55,6 +55,7 @@ func merge(filed filed, change *stored.Prescription) error {
 	if change.MustResume && statusOf(filed) == stored.Status_HELD && tiesWithHold(change.Status, p.Status) {
 		return ErrStillHeld
 	}
+	noteRestore(filed)
 	return nil
 }
 

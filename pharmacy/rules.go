@@ -79,6 +79,9 @@ func plan(p *once.Plan, o order) {
 	if o.prescription != "" {
 		prescriptions.Claim(p, o.prescription)
 	}
+	if o.prescription != "" || o.rebuilt {
+		strays.Claim(p, o.straysKey())
+	}
 	bin := binLane(o.cabinet, o.drug)
 	cabinet.InOrder(p, bin)
 	register.InOrder(p, bin)
@@ -148,6 +151,9 @@ func dispense(t *once.Task, o order) error {
 	}
 	if !bin.Released {
 		return once.Reject("out_of_stock")
+	}
+	if err := o.fileIfStray(t); err != nil {
+		return err
 	}
 	chart.Add(t, o.patient, o.chartedDrug(), o.dose())
 	course.count(t, &o)

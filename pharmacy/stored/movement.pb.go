@@ -42,9 +42,11 @@ type Movement struct {
 	// The latest that a dose which it comes off can be. It is zero in a movement of format 13.
 	LatestDoseMs int64 `protobuf:"varint,8,opt,name=latest_dose_ms,json=latestDoseMs,proto3" json:"latest_dose_ms,omitempty"`
 	// All of its patient's ids, if it may name only a prescription.
-	Linked        []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linked []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
+	// The price at which billing's log shows that this removal was charged, before a restore lost it.
+	LoggedPriceCents int64 `protobuf:"varint,1840,opt,name=logged_price_cents,json=loggedPriceCents,proto3" json:"logged_price_cents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Movement) Reset() {
@@ -147,6 +149,13 @@ func (x *Movement) GetLinked() []string {
 	return nil
 }
 
+func (x *Movement) GetLoggedPriceCents() int64 {
+	if x != nil {
+		return x.LoggedPriceCents
+	}
+	return 0
+}
+
 // Account is what movements have said of one dose.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +241,7 @@ var File_movement_proto protoreflect.FileDescriptor
 
 const file_movement_proto_rawDesc = "" +
 	"\n" +
-	"\x0emovement.proto\x12\bpharmacy\"\xc0\x02\n" +
+	"\x0emovement.proto\x12\bpharmacy\"\xef\x02\n" +
 	"\bMovement\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12\x19\n" +
@@ -245,7 +254,8 @@ const file_movement_proto_rawDesc = "" +
 	"\vis_anothers\x18\a \x01(\bR\n" +
 	"isAnothers\x12$\n" +
 	"\x0elatest_dose_ms\x18\b \x01(\x03R\flatestDoseMs\x12\x16\n" +
-	"\x06linked\x18\t \x03(\tR\x06linked\"\x97\x01\n" +
+	"\x06linked\x18\t \x03(\tR\x06linked\x12-\n" +
+	"\x12logged_price_cents\x18\xb0\x0e \x01(\x03R\x10loggedPriceCents\"\x97\x01\n" +
 	"\aAccount\x12\x1f\n" +
 	"\vadmitted_ms\x18\x01 \x01(\x03R\n" +
 	"admittedMs\x12\x10\n" +

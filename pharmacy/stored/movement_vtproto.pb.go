@@ -45,6 +45,13 @@ func (m *Movement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoggedPriceCents != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedPriceCents))
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Patients) > 0 {
 		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Patients[iNdEx])
@@ -244,6 +251,9 @@ func (m *Movement) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LoggedPriceCents != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedPriceCents))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -614,6 +624,25 @@ func (m *Movement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Patients = append(m.Patients, stringValue)
 			iNdEx = postIndex
+		case 1840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedPriceCents", wireType)
+			}
+			m.LoggedPriceCents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedPriceCents |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

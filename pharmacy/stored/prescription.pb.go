@@ -85,6 +85,8 @@ type Prescription struct {
 	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
 	// Whether a discharge had stopped it when its terms last came.
 	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
+	// It began before a restore, and has been in force since. See pharmacy/strays.go.
+	SpansRestore bool `protobuf:"varint,1840,opt,name=spans_restore,json=spansRestore,proto3" json:"spans_restore,omitempty"`
 	// As_sent has the latest terms, if terms had to be worked out from them. Basis has those whose start they keep, if they give none.
 	AsSent *Terms `protobuf:"bytes,573,opt,name=as_sent,json=asSent,proto3" json:"as_sent,omitempty"`
 	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
@@ -170,6 +172,13 @@ func (x *Prescription) GetFirstStartNs() int64 {
 func (x *Prescription) GetDischarged() bool {
 	if x != nil {
 		return x.Discharged
+	}
+	return false
+}
+
+func (x *Prescription) GetSpansRestore() bool {
+	if x != nil {
+		return x.SpansRestore
 	}
 	return false
 }
@@ -906,7 +915,7 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\xeb\x04\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\x91\x05\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -915,7 +924,8 @@ const file_prescription_proto_rawDesc = "" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12)\n" +
+	"discharged\x12$\n" +
+	"\rspans_restore\x18\xb0\x0e \x01(\bR\fspansRestore\x12)\n" +
 	"\aas_sent\x18\xbd\x04 \x01(\v2\x0f.pharmacy.TermsR\x06asSent\x12&\n" +
 	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x12\x1f\n" +
 	"\vstops_at_ns\x18\xbf\x04 \x01(\x03R\tstopsAtNs\x12,\n" +

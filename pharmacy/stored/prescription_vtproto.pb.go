@@ -45,6 +45,18 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpansRestore {
+		i--
+		if m.SpansRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MustResume {
 		i--
 		if m.MustResume {
@@ -848,6 +860,9 @@ func (m *Prescription) SizeVT() (n int) {
 	if m.MustResume {
 		n += 3
 	}
+	if m.SpansRestore {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1562,6 +1577,26 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MustResume = bool(v != 0)
+		case 1840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpansRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpansRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,9 +30,12 @@ func (e *Engine) receiveFact(tenant, id string, at ondisk.Stored, program Progra
 	if plan.Names != "" {
 		named = e.cancellable(tenant, plan.Names)
 	}
-	wasLogged := e.ages.LostUntilMS(tenant) != 0 && e.nameEntry(tenant, id).LostFact // That holds whatever its date.
-	mayRepeat := wasLogged || e.ages.MayRepeatFact(tenant, plan.Undated, plan.DatedNS) || e.mayRepeatLapsed(at, plan)
-	return program.Receive(identity.Arrival{Named: named.Request, MayRepeat: mayRepeat, Subject: e.subjects.Standing(tenant, plan.Subject), AheadMS: e.state.Settings.GetAheadMs()})
+	var logged *wire.NameEntry // What it says holds whatever the fact's date.
+	if e.ages.LostUntilMS(tenant) != 0 {
+		logged = e.nameEntry(tenant, id)
+	}
+	mayRepeat := logged.GetLostFact() || e.ages.MayRepeatFact(tenant, plan.Undated, plan.DatedNS) || e.mayRepeatLapsed(at, plan)
+	return program.Receive(identity.Arrival{Named: named.Request, MayRepeat: mayRepeat, Logged: logged.GetLostCalls(), Subject: e.subjects.Standing(tenant, plan.Subject), AheadMS: e.state.Settings.GetAheadMs()})
 }
 
 // beginFact ends its admission.

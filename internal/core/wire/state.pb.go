@@ -2679,6 +2679,8 @@ type NameEntry struct {
 	Revised *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
 	// A replay has seen a call of a fact with this id, which the cell had forgotten.
 	LostFact bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
+	// Its calls that the logs have, with their requests.
+	LostCalls []*Evidence `protobuf:"bytes,1840,rep,name=lost_calls,json=lostCalls,proto3" json:"lost_calls,omitempty"`
 	// The latest cancellations of ids that were known by the name, and that came too late for their own tasks.
 	Late          []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2755,6 +2757,13 @@ func (x *NameEntry) GetLostFact() bool {
 		return x.LostFact
 	}
 	return false
+}
+
+func (x *NameEntry) GetLostCalls() []*Evidence {
+	if x != nil {
+		return x.LostCalls
+	}
+	return nil
 }
 
 func (x *NameEntry) GetLate() []*Late {
@@ -4573,7 +4582,7 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\x88\x02\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xbb\x02\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
@@ -4581,7 +4590,9 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
 	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\x1c\n" +
-	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x12\"\n" +
+	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x121\n" +
+	"\n" +
+	"lost_calls\x18\xb0\x0e \x03(\v2\x11.unidose.EvidenceR\tlostCalls\x12\"\n" +
 	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
 	"\x04Late\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
@@ -4815,7 +4826,8 @@ var file_state_proto_goTypes = []any{
 	(*Subject)(nil),        // 59: unidose.Subject
 	(*Seat)(nil),           // 60: unidose.Seat
 	(*DocketName)(nil),     // 61: unidose.DocketName
-	(*Consent)(nil),        // 62: unidose.Consent
+	(*Evidence)(nil),       // 62: unidose.Evidence
+	(*Consent)(nil),        // 63: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	33, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
@@ -4870,26 +4882,27 @@ var file_state_proto_depIdxs = []int32{
 	60, // 49: unidose.Task.ran_at:type_name -> unidose.Seat
 	20, // 50: unidose.NameEntry.rivals:type_name -> unidose.Sending
 	61, // 51: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	18, // 52: unidose.NameEntry.late:type_name -> unidose.Late
-	58, // 53: unidose.Late.cancellation:type_name -> unidose.Signature
-	58, // 54: unidose.Overriding.signature:type_name -> unidose.Signature
-	62, // 55: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 56: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	23, // 57: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 58: unidose.Call.stage:type_name -> unidose.Call.Stage
-	26, // 59: unidose.Call.binding:type_name -> unidose.Binding
-	27, // 60: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 61: unidose.Binding.recipient:type_name -> unidose.Recipient
-	30, // 62: unidose.LogHead.marker:type_name -> unidose.Marker
-	30, // 63: unidose.LogHead.inherited:type_name -> unidose.Marker
-	30, // 64: unidose.LogHead.left:type_name -> unidose.Marker
-	28, // 65: unidose.LogFrame.head:type_name -> unidose.LogHead
-	32, // 66: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	62, // 52: unidose.NameEntry.lost_calls:type_name -> unidose.Evidence
+	18, // 53: unidose.NameEntry.late:type_name -> unidose.Late
+	58, // 54: unidose.Late.cancellation:type_name -> unidose.Signature
+	58, // 55: unidose.Overriding.signature:type_name -> unidose.Signature
+	63, // 56: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 57: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	23, // 58: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 59: unidose.Call.stage:type_name -> unidose.Call.Stage
+	26, // 60: unidose.Call.binding:type_name -> unidose.Binding
+	27, // 61: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 62: unidose.Binding.recipient:type_name -> unidose.Recipient
+	30, // 63: unidose.LogHead.marker:type_name -> unidose.Marker
+	30, // 64: unidose.LogHead.inherited:type_name -> unidose.Marker
+	30, // 65: unidose.LogHead.left:type_name -> unidose.Marker
+	28, // 66: unidose.LogFrame.head:type_name -> unidose.LogHead
+	32, // 67: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -1246,6 +1246,23 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 	if this.LostFact != that.LostFact {
 		return false
 	}
+	if len(this.LostCalls) != len(that.LostCalls) {
+		return false
+	}
+	for i, vx := range this.LostCalls {
+		vy := that.LostCalls[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Evidence{}
+			}
+			if q == nil {
+				q = &Evidence{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4131,6 +4148,20 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostCalls) > 0 {
+		for iNdEx := len(m.LostCalls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostCalls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x73
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LostFact {
 		i--
 		if m.LostFact {
@@ -6527,6 +6558,12 @@ func (m *NameEntry) SizeVT() (n int) {
 	}
 	if m.LostFact {
 		n += 3
+	}
+	if len(m.LostCalls) > 0 {
+		for _, e := range m.LostCalls {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14028,6 +14065,40 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LostFact = bool(v != 0)
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostCalls = append(m.LostCalls, &Evidence{})
+			if err := m.LostCalls[len(m.LostCalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19532,6 +19603,40 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LostFact = bool(v != 0)
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostCalls = append(m.LostCalls, &Evidence{})
+			if err := m.LostCalls[len(m.LostCalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

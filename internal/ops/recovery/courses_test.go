@@ -7,6 +7,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -133,4 +134,73 @@ func TestARebuiltOverrideAcceptsNoInteractionForItsCourse(t *testing.T) {
 	w.prescribe(start, 0)
 	takeAspirin(w, "later")
 	w.giveDose("next", clashing, "rejected interaction")
+}
+
+func TestALostRemovalsReturnIsCreditedAtThePriceThatBillingsLogShows(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Priced)
+	backup, removal := w.Backup(), pharmacy.Movement{ID: "out", Kind: pharmacy.Taken, At: w.Now.Format(time.RFC3339)}
+	w.move(removal, pricedAndControlled)
+	w.restore(backup)
+	w.unfence()
+	w.move(removal, pricedAndControlled)
+	w.move(pharmacy.Movement{ID: "back", Kind: pharmacy.Returned, OrderID: "out~m", At: w.Now.Format(time.RFC3339)}, strings.Replace(pricedAndControlled, ":7", ":9", 1))
+	if bills := w.logs["billing"]; len(bills) != 3 || !strings.Contains(bills[2], `"amount_cents":-7`) {
+		t.Errorf("the bills are %q", bills)
+	}
+}
+
+func TestAMovementThatOnlyAskedTheFormularyDoesNotAskAgain(t *testing.T) {
+	for _, isParked := range []bool{false, true} {
+		w := newWard(t, deferBilling)
+		w.dispense("kept", "bob", et.Free)
+		if isParked {
+			w.Close("formulary")
+		}
+		admit, err := pharmacytest.Report(pharmacy.Movement{
+			Hospital: et.Hospital, ID: "out", Kind: pharmacy.Taken, Patient: "ann", Cabinet: "c1", Drug: "saline", Quantity: 1, By: "zoe", At: w.Now.Format(time.RFC3339),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Commit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+		for i := 0; isParked && i < 10; i++ {
+			w.Tick(100 * time.Millisecond)
+		}
+		backup := w.Backup()
+		if isParked {
+			w.Open("formulary", et.Ordered|et.Settle)
+			w.Tick(100 * time.Millisecond)
+		}
+		w.answer("formulary", et.Free)
+		w.Want("out~m", "recorded")
+		w.restore(backup)
+		w.unfence()
+		w.Tick(100 * time.Millisecond)
+		w.WantSent("formulary")
+		w.Want("out~m", "recorded")
+	}
+}
+
+func TestALostDoseCountsTowardItsCourseThoughTheCabinetIsNeverToldAPrescription(t *testing.T) {
+	for _, isTold := range []bool{false, true} {
+		w := newWard(t)
+		w.dispense("earlier", "bob", et.Free)
+		backup := w.Backup()
+		w.dispense("before-its-start", "ann", et.Free)
+		w.Tick(time.Minute)
+		start := w.Now
+		w.prescribe(start, 2)
+		w.dispense("lost", "ann", et.Free) // Its line is the same whether or not it named the prescription.
+		w.restore(backup)
+		w.unfence(func(r *recovery.Replay) {
+			if !isTold {
+				r.Unsent = map[string][]string{"cabinet": {"prescription", "by"}}
+			}
+		})
+		w.Tick(48 * time.Hour)
+		w.prescribe(start, 2)
+		w.giveDose("second", et.Free, "dispensed")
+		w.giveDose("third", et.Free, map[bool]string{false: "rejected course_complete", true: "dispensed"}[isTold])
+	}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"iter"
 	"maps"
 	"math"
@@ -48,12 +49,13 @@ type lifeAt struct {
 	overridden *wire.Overridden
 }
 
-func (s *search) findLives() error {
-	if len(s.wanted)+len(s.old)+len(s.pendingTasks()) == 0 {
+func (s *search) findLives(logs []surveyedLog) error {
+	facts := s.pendingFacts()
+	if len(s.wanted)+len(s.old)+len(facts)+len(s.pendingTasks()) == 0 {
 		return nil
 	}
 	needed, read := map[uint32]bool{}, map[uint64]bool{}
-	for _, tasks := range []iter.Seq[uint64]{maps.Keys(s.wanted), maps.Keys(s.old), maps.Keys(s.overridden), maps.Keys(s.pendingTasks())} {
+	for _, tasks := range []iter.Seq[uint64]{maps.Keys(s.wanted), maps.Keys(s.old), maps.Keys(s.overridden), maps.Keys(s.pendingTasks()), slices.Values(facts)} {
 		for task := range tasks {
 			needed[uint32(task)], read[task] = true, true
 		}
@@ -117,6 +119,9 @@ func (s *search) findLives() error {
 			}
 			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, 0, leftOwing, int32(i), firsts, nil})
 		}
+	}
+	if err := s.findLookupsOf(facts, logs); err != nil {
+		return err
 	}
 	for _, ofTenant := range acts {
 		s.countStays(ofTenant)
@@ -329,7 +334,10 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 		return nil, err
 	}
 	trace, all := &wire.Trace{LeftOwing: at.leftOwing, Overridden: at.overridden}, lives[at.life]
-	acted := all[slices.IndexFunc(all, func(line outside.Action) bool { return !actionlog.IsHarmless(s.App, line.Call) })]
+	acted := all[len(all)-1] // A fact may have made only harmless calls.
+	if i := slices.IndexFunc(all, func(line outside.Action) bool { return !actionlog.IsHarmless(s.App, line.Call) }); i >= 0 {
+		acted = all[i]
+	}
 	for _, spec := range s.App.Rules.Calls() {
 		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return callid.Name(line.Call) != spec.Name })
 		if len(lines) == 0 {
@@ -370,12 +378,24 @@ func (s *search) attemptsOf(lines []outside.Action) (attempts []*wire.Evidence) 
 	}
 	for _, attempt := range attempts {
 		logged := found[attempt.Call]
-		attempt.Request, attempt.AtUs, attempt.LastAtUs = logged.Request, logged.AtUS, logged.LastAtUS
+		attempt.Request, attempt.AtUs, attempt.LastAtUs = s.withUnsent(attempt, logged.Request), logged.AtUS, logged.LastAtUS
 		for i, reply := range logged.Replies {
 			attempt.Replies = append(attempt.Replies, s.fit(attempt.Call, reply, i == 0 && attempt == attempts[0]))
 		}
 	}
 	return attempts
+}
+
+// withUnsent has a logged request say which of its members are unknown, and not just empty: see once.Recovery.Rebuild.
+func (s *search) withUnsent(attempt *wire.Evidence, request []byte) []byte {
+	unsent := s.Unsent[wire.Label(callid.System(callid.Name(attempt.Call)), attempt.Instance)]
+	var members map[string]json.RawMessage
+	if len(unsent) == 0 || json.Unmarshal(request, &members) != nil || members == nil {
+		return request
+	}
+	members["unsent"], _ = json.Marshal(unsent) // Texts and parsed members can be written.
+	request, _ = json.Marshal(members)
+	return request
 }
 
 // fit makes a logged reply short enough to be sent. One that the task is to take as its own must

@@ -60,6 +60,8 @@ type Replay struct {
 	Settling map[string]bool
 	// Unlogged has those of the instances that are known to keep no action log.
 	Unlogged map[string]bool
+	// Unsent has the fields of requests that an instance is never told, by its label.
+	Unsent map[string][]string
 	// Shims names those that may front each instance, by its label.
 	Shims map[string][]string
 	// Despite has the calls at which a log does not look whole, though the operator knows that it is.

@@ -70,8 +70,8 @@ type search struct {
 	forgottenActs, brought map[uint64]bool
 	// overridden has the tasks whose overrides are in wanted or in old.
 	overridden map[uint64]bool
-	// lostFacts has one act of each fact that the cell has forgotten, by HashOfTask.
-	lostFacts map[uint64]*wire.Evidence
+	// lostFacts has the acts of each fact that the cell has forgotten, by HashOfTask.
+	lostFacts map[uint64][]*wire.Evidence
 	// outlines is by label.
 	outlines map[string]*outline
 	// spans is by file.
@@ -120,7 +120,7 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{}, outlasting: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
-		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64]*wire.Evidence{},
+		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64][]*wire.Evidence{},
 		unloggedActs: map[uint64]bool{},
 	}
 	read := byLabel(covered.instances)
@@ -146,7 +146,7 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 			return nil, err
 		}
 	}
-	if err := s.findLives(); err != nil {
+	if err := s.findLives(logs); err != nil {
 		return nil, err
 	}
 	s.checkEmptyLogs()

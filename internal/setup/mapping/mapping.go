@@ -29,6 +29,8 @@ type Mapping struct {
 	Wording string
 	// Warnings are about what is allowed, and may hinder a call or a restore.
 	Warnings []string
+	// Unsent has the fields that a restore needs, and that one of the calls leaves out.
+	Unsent []string
 	// UnsentMark, unless empty, is a field that marks a fact's request, and that one of the calls leaves out.
 	UnsentMark string
 

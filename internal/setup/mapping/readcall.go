@@ -37,7 +37,8 @@ func (r *reader) readCall(table setting, index int) {
 	call := c.readRequest(table)
 	call.unsentMarks = c.unnamed(c.shape.FactMarks)
 	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
-	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
+	unsent, warnings := c.whatARestoreLacks(table)
+	warnings = append(warnings, c.whatMayBeMissing(table, call)...)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
@@ -50,6 +51,7 @@ func (r *reader) readCall(table setting, index int) {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
+	r.Unsent = append(r.Unsent, unsent...)
 	if len(call.unsentMarks) > 0 {
 		r.UnsentMark = call.unsentMarks[0]
 	}

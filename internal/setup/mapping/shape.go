@@ -86,7 +86,7 @@ func sampleOf(fields []app.Field) map[string]any {
 }
 
 // whatARestoreLacks warns unless the vendor is sent the call's id, and each field without which its task is rebuilt otherwise.
-func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
+func (c *callReader) whatARestoreLacks(table setting) (unsent, warnings []string) {
 	needed := []string{callField}
 	whole := sampleOf(c.shape.Request)
 	rebuilt := c.app.Rules.Rebuild(c.index, encode(whole), 0)
@@ -97,11 +97,10 @@ func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
 			needed = append(needed, name)
 		}
 	}
-	unsent := c.unnamed(needed)
-	if len(unsent) == 0 {
-		return nil
+	if unsent = c.unnamed(needed); len(unsent) == 0 {
+		return nil, nil
 	}
-	return []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
+	return unsent, []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
 }
 
 // unnamed returns those of the fields that no template so far has named.

@@ -124,6 +124,8 @@ type Arrival struct {
 	// Named is the request of the task that has the id which its plan names, if there is one.
 	Named     []byte
 	MayRepeat bool
+	// Logged has the calls that a replay has found of a forgotten fact with its id.
+	Logged []*wire.Evidence
 	// Subject is the standing of its own, and may be nil.
 	Subject *wire.Subject
 	AheadMS int64

@@ -25,7 +25,9 @@ type Roll struct {
 }
 
 // New keeps only that part.
-func New(s *wire.EngineState) Roll { return Roll{present.Of(s), &s.RollCall, &s.Unwitnessed, &s.Lineage} }
+func New(s *wire.EngineState) Roll {
+	return Roll{present.Of(s), &s.RollCall, &s.Unwitnessed, &s.Lineage}
+}
 
 const (
 	// rollCallTicks is how long a silent witness is waited for. Its silence proves nothing,
