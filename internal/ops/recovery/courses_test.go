@@ -144,6 +144,7 @@ func TestALostRemovalsReturnIsCreditedAtThePriceThatBillingsLogShows(t *testing.
 	w.restore(backup)
 	w.unfence()
 	w.move(removal, pricedAndControlled)
+	w.Tick(time.Hour)
 	w.move(pharmacy.Movement{ID: "back", Kind: pharmacy.Returned, OrderID: "out~m", At: w.Now.Format(time.RFC3339)}, strings.Replace(pricedAndControlled, ":7", ":9", 1))
 	if bills := w.logs["billing"]; len(bills) != 3 || !strings.Contains(bills[2], `"amount_cents":-7`) {
 		t.Errorf("the bills are %q", bills)

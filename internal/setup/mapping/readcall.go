@@ -39,8 +39,7 @@ func (r *reader) readCall(table setting, index int) {
 	call := c.readRequest(table)
 	call.unsentMarks = c.unnamed(c.shape.FactMarks)
 	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
-	unsent, lacks := c.whatARestoreLacks(table)
-	warnings := lacks
+	unsent, warnings := c.whatARestoreLacks(table)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
