@@ -27,7 +27,7 @@ func TestTheBackupsOfEveryReleaseAreRestoredWhole(t *testing.T) {
 				c.awaitStatus("Cell " + name + " is fenced")
 			}
 			for _, name := range c.deployment.CellNames() {
-				if output, err := c.unfenceCell(name); err != nil {
+				if output, err := c.unfenceCell(name, "--despite=cabinet:unproven"); err != nil {
 					t.Fatalf("unfence gave %v:\n%s", err, output)
 				}
 			}
