@@ -1523,6 +1523,7 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
         effect: {$ref: "#/components/schemas/Effect"}
+        amount_cents: {type: integer, format: int64, description: What a return has credited. It is negative.}
         counted_under: {$ref: "#/components/schemas/ID"}
         dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
@@ -1536,7 +1537,7 @@ components:
         reason:
           type: string
           description: |
-            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit or out_of_stock.
+            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit, out_of_stock, or unknown (a restore rebuilt it from its override).
             If failed: SYSTEM_unavailable, blocked, deadline, cancelled, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
