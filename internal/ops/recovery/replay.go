@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -59,6 +60,8 @@ type Replay struct {
 	Settling map[string]bool
 	// Unlogged has those of the instances that are known to keep no action log.
 	Unlogged map[string]bool
+	// Unsent has the fields of requests that an instance is never told, by its label.
+	Unsent map[string][]string
 	// Shims names those that may front each instance, by its label.
 	Shims map[string][]string
 	// Despite has the calls at which a log does not look whole, though the operator knows that it is.
@@ -75,8 +78,9 @@ type Replay struct {
 	// Say is told of each stage, and Random gives the ids of the run and the act.
 	Say    func(format string, args ...any)
 	Random func() uint64
-	// Confirm asks a person whether the logs just named are whole. Where it is nil, to have given them is that word.
-	Confirm func() error
+	// Confirm gets the operator's word that the logs just named are whole. It is given the labels of those that may lack
+	// an act: one that can't have the mark, or an empty one that a forgotten task may have called. Where it is nil, to have given them is that word.
+	Confirm func(risky []string) error
 	// Serial says that Cells may be used only by the goroutine that calls Run.
 	Serial bool
 }
@@ -184,20 +188,33 @@ func (r Replay) lift(ctx context.Context, found *search, lift *wire.Fence) error
 	if !r.WholeSince.IsZero() {
 		r.Why += " (the logs are whole since " + r.WholeSince.Format(time.RFC3339) + ")"
 	}
-	r.nameLostTime(found.cell.RememberedUS)
+	if err := r.nameLostTime(ctx, found.cell.RememberedUS); err != nil {
+		return err
+	}
 	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Unfence{Unfence: lift}})
 }
 
 // nameLostTime comes before the fence is lifted, after which a second run could not tell it.
-func (r Replay) nameLostTime(rememberedUS int64) {
+func (r Replay) nameLostTime(ctx context.Context, rememberedUS int64) error {
 	if r.App.Recovery.Unlogged == "" {
-		return
+		return nil
 	}
 	from := "the cell's beginning"
 	if rememberedUS != 0 {
 		from = time.UnixMicro(rememberedUS).UTC().Format(time.RFC3339)
 	}
 	r.Say("the lost time is from %s until the cell serves: senders must send its %s again, since no log gives those back", from, r.App.Recovery.Unlogged)
+	known, err := r.Cells.Tenancies(ctx, r.Cell)
+	for _, tenant := range known.GetList() {
+		whom := tenant.Home.Tenant
+		if cell, isRest := homes.CutRest(whom); isRest {
+			whom = r.App.Say("each {tenant} that was in cell ") + cell
+		}
+		if tenant.Orphaned {
+			r.Say("for %s the lost time is from the beginning, since its state was lost with a retired cell", whom)
+		}
+	}
+	return err
 }
 
 func (s *search) nextPage(lives []lifeAt) (page []*wire.Trace, err error) {

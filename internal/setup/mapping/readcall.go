@@ -39,7 +39,7 @@ func (r *reader) readCall(table setting, index int) {
 	call := c.readRequest(table)
 	call.unsentMarks = c.unnamed(c.shape.FactMarks)
 	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
-	warnings := c.whatARestoreLacks(table)
+	unsent, warnings := c.whatARestoreLacks(table)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
@@ -53,6 +53,7 @@ func (r *reader) readCall(table setting, index int) {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
+	r.Unsent = append(r.Unsent, unsent...)
 	if len(call.unsentMarks) > 0 {
 		r.UnsentMark = call.unsentMarks[0]
 	}
