@@ -34,7 +34,7 @@ A 202 for `Prefer: wait=0`, and a task that begins with its state or a call that
 
 - An order that fails while it is undated keeps its date. It has no dose. That covers a freeze that outlasts the deadline: the order may be from just before it, and to date it anew would release a dose that nobody waits for.
 - A replica forgets at a restart which entries it got late, and then claims none. So a date stands if the thawed leader is lost before its next entry, and its followers restart too.
-  To claim all would date orders anew after every power cut, long after their first calls.
+  To claim all would date orders anew after every power cut, long after their first calls. One that has lost its disk claims none either ([N3160](bugs/N3160-blank-disks-date-an-order-anew.md)).
 
 ## Tests
 

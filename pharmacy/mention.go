@@ -1,7 +1,6 @@
 package pharmacy
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -30,27 +29,23 @@ func prescriptionMatch(f filed, said mention) once.Match {
 	if areOfTwoPatients(said.said, [particularCount]string{patientsParticular: strings.Join(patients, "\n")}) || !said.mayBeOf(terms.Drug, asked...) {
 		return once.NoMatch
 	}
-	match := once.LikelyMatch
-	for _, sender := range senders {
-		switch matchAssigners(said, sender) {
-		case once.SureMatch:
-			return once.SureMatch
-		case once.NoMatch:
-			if said.isOfAnotherNamespaceThan(sender) {
-				match = once.NoMatch
-			}
-		}
+	isSure := slices.ContainsFunc(senders, func(sender mention) bool { return matchAssigners(said, sender) == once.SureMatch })
+	if len(senders) > 0 && f.Terms.Senders[0].IsFirst && matchAssigners(said, senders[0]) == once.NoMatch && said.isOfAnotherNamespaceThan(senders[0], isSure) {
+		return once.NoMatch
 	}
-	return match
+	if isSure {
+		return once.SureMatch
+	}
+	return once.LikelyMatch
 }
 
 // isOfAnotherNamespaceThan is for two mentions whose senders differ. That alone shows nothing, since one system may hold what
-// another has prescribed. If the prescription has no namespace, its patient shows that the message's is the same.
-func (m mention) isOfAnotherNamespaceThan(prescriber mention) bool {
+// another has prescribed. If the prescription has no namespace, its patient, or a later sender of its terms, shows that the message's is the same.
+func (m mention) isOfAnotherNamespaceThan(prescriber mention, isLaterSenders bool) bool {
 	if m.said[namespaceParticular] == "" {
 		return false
 	}
-	return prescriber.said[namespaceParticular] != "" || !m.namesPatient()
+	return prescriber.said[namespaceParticular] != "" || !m.namesPatient() && !isLaterSenders
 }
 
 func sendersOf(p *stored.Prescription) (senders []mention) {
@@ -60,19 +55,15 @@ func sendersOf(p *stored.Prescription) (senders []mention) {
 	return senders
 }
 
-// keepSender keeps, for each door, the particulars of the first terms that gave a namespace, or else of the first.
-func keepSender(p *stored.Prescription, particulars []string) {
-	said := mentionIn(particulars).said
-	if said[doorParticular] == "" {
-		return
-	}
-	place, found := slices.BinarySearchFunc(p.Senders, said[doorParticular], func(kept *stored.Mention, door string) int {
-		return cmp.Compare(kept.Particulars[doorParticular], door)
-	})
-	if !found {
-		p.Senders = slices.Insert(p.Senders, place, &stored.Mention{Particulars: particulars})
-	} else if kept := p.Senders[place]; kept.Particulars[namespaceParticular] == "" && said[namespaceParticular] != "" {
-		kept.Particulars = particulars
+// maxSenders bounds those that a prescription keeps.
+const maxSenders = 8
+
+// keepSender keeps the particulars of terms that were taken. Only those of the first give the prescription its namespace. Otherwise a
+// pharmacy's change of one that had none would keep its prescriber from stopping it.
+func keepSender(p *stored.Prescription, particulars []string, isFirst bool) {
+	isKept := func(kept *stored.Mention) bool { return slices.Equal(kept.Particulars, particulars) }
+	if len(particulars) > 0 && len(p.Senders) < maxSenders && p.SizeVT() < maxEarlyBytes && !slices.ContainsFunc(p.Senders, isKept) {
+		p.Senders = append(p.Senders, &stored.Mention{Particulars: particulars, IsFirst: isFirst})
 	}
 }
 
@@ -81,6 +72,9 @@ const maxEarlyBytes = 24 << 10
 
 // keepEarly is for a status that comes before any terms, and says whose it is. Only the terms can show whether it is theirs.
 func keepEarly(p, change *stored.Prescription) error {
+	if len(mentionIn(change.Particulars).aliases) > 0 { // The terms may lack that number, and nobody could then tell, or be told.
+		return errors.New("nothing has that id yet, and the message lacks the hospital's own number for its patient, so it was not kept; give that, or send it again once the prescription has come")
+	}
 	place, found := slices.BinarySearchFunc(p.Early, change.Particulars, func(kept *stored.Mention, said []string) int {
 		return slices.Compare(kept.Particulars, said)
 	})
@@ -97,14 +91,10 @@ func keepEarly(p, change *stored.Prescription) error {
 // since the link that makes the two one may come last, and drops the rest.
 func judgeEarly(f filed) {
 	p := f.Terms
-	hasAliases := slices.ContainsFunc(sendersOf(p), func(sender mention) bool { return len(sender.aliases) > 0 })
 	p.Early = slices.DeleteFunc(p.Early, func(early *stored.Mention) bool {
 		said := mentionIn(early.Particulars)
 		asOwn := said
 		asOwn.said[patientsParticular] = p.Terms.Patient
-		if len(said.aliases) > 0 && !hasAliases { // It has only another authority's number, which contradicts nothing. It is too late to ask.
-			said.said[patientsParticular] = ""
-		}
 		if prescriptionMatch(f, said) == once.NoMatch {
 			return !said.namesPatient() || prescriptionMatch(f, asOwn) == once.NoMatch
 		}

@@ -89,7 +89,7 @@ func mergeTerms(filed filed, change *stored.Prescription) error {
 	if err := takeTerms(p, terms); err != nil {
 		return err
 	}
-	keepSender(p, change.Particulars)
+	keepSender(p, change.Particulars, held == nil)
 	judgeEarly(filed)
 	p.Discharged = isDischarged(filed) && (p.Discharged || p.Terms != held && held != nil) // New terms may outlast the discharge.
 	return nil

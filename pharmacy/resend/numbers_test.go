@@ -386,3 +386,27 @@ func TestAStopThatComesFirstStopsItsPrescriptionThoughTheLinkComesLast(t *testin
 		w.want(patient+"'s dose", w.finish(patient), "rejected not_prescribed")
 	}
 }
+
+func TestALaterSenderAddsItsPatientsNumbersAndTakesOverNoNamespace(t *testing.T) {
+	w := newWard(t)
+	w.must(w.prescribe(w.terms(mention{"1", "ann", "d0001", ""}, 1, 0)))
+	change := w.terms(mention{"1", "ann", "d0001", "PHARM"}, 2, 0)
+	change.Names = change.Names.WithPatient([]string{"alias"})
+	w.must(w.prescribe(change))
+	stop := mention{"1", "e9", "", "CPOE"}.withdrawal()
+	stop.PatientAliases = []string{"alias"}
+	_, err := w.stop(stop)
+	w.must(err)
+	w.want("the status", w.prescription("1").Status, pharmacy.Stopped)
+}
+
+func TestAStopThatComesFirstIsRefusedIfNoTermsMayShowWhoseItIs(t *testing.T) {
+	w, stop := newWard(t), mention{id: "1", patient: "z9"}.withdrawal()
+	stop.PatientAliases = []string{"alias"}
+	_, err := w.stop(stop)
+	w.want("the refusal", isConflict(err), true)
+	_, err = resend.Withdraw(t.Context(), w.service, w.grant, stop, resend.StatusUnlessOrdered(stop, "", false), 0) // It may be an order's.
+	w.must(err)
+	w.must(w.prescribe(w.terms(mention{"1", "ann", "d0001", ""}, 1, 0)))
+	w.want("the status", w.prescription("1").Status, pharmacy.Active)
+}

@@ -65,7 +65,8 @@ func StatusOf(w pharmacy.Withdrawal, asOf string) *pharmacy.Change {
 }
 
 // StatusUnlessOrdered is StatusOf for a withdrawal that is taken for an order's first: one at a hospital with no profile, or one that
-// says that it is a dose's. A stop of that last kind is not kept for terms that come later. It returns nil for a hold with an empty asOf.
+// says that it is a dose's. A stop of that last kind is not kept for terms that come later, nor is one that lacks the hospital's
+// own number for its patient. It returns nil for a hold with an empty asOf.
 func StatusUnlessOrdered(w pharmacy.Withdrawal, asOf string, isOfDose bool) *pharmacy.Change {
 	if !w.Holds {
 		asOf = "" // No date is then a reason to refuse it.
@@ -73,7 +74,7 @@ func StatusUnlessOrdered(w pharmacy.Withdrawal, asOf string, isOfDose bool) *pha
 		return nil
 	}
 	change := StatusOf(w, asOf)
-	change.UnlessOrdered, change.OnlyIfPrescribed = true, isOfDose
+	change.UnlessOrdered, change.OnlyIfPrescribed = true, isOfDose || len(w.PatientAliases) > 0
 	return change
 }
 

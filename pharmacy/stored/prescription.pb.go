@@ -92,7 +92,7 @@ type Prescription struct {
 	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
 	// When a stop takes effect that was sent for later, or zero.
 	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
-	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
+	// Those who have sent its terms, the earliest first. The JSON door and format 13 keep none, and any namespace then fits.
 	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
 	// The statuses that came before its terms and said whose they are, but for those that the terms have taken or ruled out.
 	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
@@ -317,9 +317,11 @@ func (x *Wording) GetRestates() *Terms {
 
 // Mention is what one message has said of whose prescription it means.
 type Mention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
-	Status        *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Particulars []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Status      *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// It came with the prescription's first terms.
+	IsFirst       bool `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *Mention) GetStatus() *Status {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *Mention) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
 }
 
 // pharmacy.Terms explains these.
@@ -941,10 +950,11 @@ const file_prescription_proto_rawDesc = "" +
 	"\vkeeps_visit\x18\x02 \x01(\bR\n" +
 	"keepsVisit\x12&\n" +
 	"\x0ftakes_effect_ns\x18\x03 \x01(\x03R\rtakesEffectNs\x12+\n" +
-	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"U\n" +
+	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"p\n" +
 	"\aMention\x12 \n" +
 	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
-	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\x9d\x03\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\"\x9d\x03\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +

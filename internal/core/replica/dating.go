@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -93,6 +94,14 @@ func (r *Replica) isNew(reading *wire.ClockReading) bool {
 	return reading.GetBoot() == r.Boot && ageMS <= (TickInterval+maxLoss).Milliseconds()
 }
 
+// timelyClaim is what it tells its peers. One that has lost entries may have got those on time, and helped to commit them, so it claims none late.
+func (r *Replica) timelyClaim() uint64 {
+	if r.trust.loss != "" {
+		return math.MaxUint64
+	}
+	return r.dating.timely
+}
+
 // addDating completes an entry that is about to be appended. It returns the last entry whose dates that makes final.
 func (r *Replica) addDating(entry *wire.Entry) (final uint64) {
 	last, isTick := r.log.last().index, entry.TickMs != 0
@@ -129,7 +138,7 @@ func (r *Replica) timelyForMost(clocks []*wire.ClockReading) uint64 {
 	timely := []uint64{r.dating.timely}
 	for id, peer := range r.others() {
 		if clocks != nil && clocks[id-1].WallMs > 0 {
-			timely = append(timely, peer.dating.timely)
+			timely = append(timely, min(peer.dating.timely, r.log.last().index))
 		}
 	}
 	if slices.Sort(timely); len(timely) < quorum {

@@ -243,7 +243,7 @@ func (r *Replica) addressPeers() {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
 			lineage := &r.view.ancestry
 			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, lineage.Hash(), peer.fork != nil && peer.fork.proven
-			out.UptimeMs, out.Timely = r.uptimeMS(r.now), r.dating.timely
+			out.UptimeMs, out.Timely = r.uptimeMS(r.now), r.timelyClaim()
 			r.addDigests(id, out)
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}

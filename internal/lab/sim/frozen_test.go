@@ -54,3 +54,28 @@ func TestALeaderThatWasFrozenDatesNoOrderEarly(t *testing.T) {
 		})
 	}
 }
+
+// Three replicas commit the order, and their leader is lost before its next entry. One of them then loses its disk, as does one that never had it.
+func TestReplicasThatHaveLostTheirDisksDateNoOrderAnew(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		leader := replicas[0]
+		replicas[3].crash()
+		replicas[4].crash()
+		s.wait(time.Second)
+		o, sentAt := s.order(plainDrug), s.clock()
+		s.put(o, leader, time.Second, func() { s.place(o) })
+		s.await("the order's admission", func() bool { return leader.engine().LastAdmission() > 0 })
+		leader.crash()
+		replicas[2].crash()
+		s.wait(8 * time.Second)
+		replicas[2].swapDisk(blankDisk())
+		replicas[3].swapDisk(blankDisk())
+		for _, r := range []*replicaNode{leader, replicas[2], replicas[3], replicas[4]} {
+			r.start()
+		}
+		s.await("the order's end", func() bool { return o.record != nil && o.record.EndedMs != 0 })
+		late := time.UnixMilli(o.record.AdmittedMs).Sub(sentAt)
+		s.expect(late <= clocksAgree, "it is dated %v after it was sent", late)
+	})
+}
