@@ -7,7 +7,6 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/identity"
-	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
@@ -32,39 +31,23 @@ func (t liveTask) GoBy(standing *wire.Subject) {
 	}
 }
 
-// isBySubject reports whether a claim's key is a subject's id.
-func isBySubject(rules Rules, claim planning.Claim) bool {
-	return claim.History && slices.Contains(rules.BySubject(), claim.State)
-}
-
-func underEach(ids []string, claim planning.Claim) (claims []planning.Claim) {
-	for _, claim.Key = range ids {
-		claims = append(claims, claim)
-	}
-	return claims
-}
-
-func historyKeys(tenant string, claims []planning.Claim) (keys []string) {
-	for _, claim := range claims {
-		keys = append(keys, ondisk.HistoryKey(tenant, claim))
-	}
-	return keys
-}
-
-// linkedClaims returns the same claim under each of the subject's other ids.
+// linkedClaims returns the same claim under each of its key's other ids.
 func (t liveTask) linkedClaims(index int) []planning.Claim {
-	if !t.hasRare || !isBySubject(t.engine.rules, t.plannedClaim(index)) || t.plannedClaim(index).Key != t.subject() {
+	if !t.hasRare {
 		return nil
 	}
-	return underEach(t.Subject().GetLinked(), t.plannedClaim(index))
+	return subjects.LinkedClaims(t.engine.rules, t.Subject(), t.subject(), t.plannedClaim(index))
 }
 
 // linkedNow is linkedClaims for a client.
 func (e *Engine) linkedNow(tenant string, claim planning.Claim) []planning.Claim {
-	if !isBySubject(e.rules, claim) {
-		return nil
-	}
-	return underEach(e.subjects.Standing(tenant, claim.Key).GetLinked(), claim)
+	return subjects.LinkedClaims(e.rules, e.subjects.Standing(tenant, claim.Key), claim.Key, claim)
+}
+
+// standingNow returns the one that the task would go by if it took its position now.
+func (t liveTask) standingNow() *wire.Subject {
+	e := t.engine
+	return e.subjects.StandingFor(t.tenantName(), programOf(e.rules, t.saved()).Plan(), e.rules)
 }
 
 // behindLinked is behind for the lanes that the task is not in.
@@ -108,7 +91,7 @@ func (t liveTask) wakeFollowers() {
 // readersOf returns the tasks that may still read a stored value, under its own key or by a link that they go by.
 func (e *Engine) readersOf(tenant string, claim planning.Claim) []liveTask {
 	tasks := e.claimantsOf(tenant, claim)
-	if isBySubject(e.rules, claim) {
+	if subjects.IsKeyOf(e.rules, claim) {
 		for _, number := range e.subjects.Readers.Of(tenant, claim.Key) {
 			tasks = append(tasks, e.numbered(number))
 			e.assert(tasks[len(tasks)-1].HoldsClaims, "a task that has let go is no reader")
@@ -120,8 +103,8 @@ func (e *Engine) readersOf(tenant string, claim planning.Claim) []liveTask {
 // tasksAbout returns, in order of admission, the readers of the histories of those ids.
 func (e *Engine) tasksAbout(tenant string, ids []string) (tasks []liveTask) {
 	for _, state := range e.rules.BySubject() {
-		for _, claim := range underEach(ids, planning.Claim{State: state, History: true}) {
-			tasks = append(tasks, e.readersOf(tenant, claim)...)
+		for _, id := range ids {
+			tasks = append(tasks, e.readersOf(tenant, planning.Claim{State: state, Key: id, History: true})...)
 		}
 	}
 	slices.SortFunc(tasks, compareNumbers)
@@ -156,7 +139,7 @@ func (t liveTask) heedSubject() {
 		return
 	}
 	if t.Position == 0 {
-		t.GoBy(e.subjects.Standing(t.tenantName(), t.subject()))
+		t.GoBy(t.standingNow())
 		t.forgetReads() // Its rules may have looked at the former standing.
 		e.wake(t)
 	}
@@ -178,13 +161,17 @@ func (t liveTask) cutOff() *wire.Signature {
 	return e.subjects.CutOffOf(e.rules, t.tenantName(), e.subjects.Standing(t.tenantName(), t.subject()), programOf(e.rules, t.saved()).Plan())
 }
 
-// isSubjectBusy reports whether a task may yet act by former links, or though it was cut off. A fact only tells of what is done.
-func (e *Engine) isSubjectBusy(tenant, id string) bool {
-	return slices.ContainsFunc(e.tasksAbout(tenant, e.subjects.IDs(tenant, id)), func(t liveTask) bool {
-		isBehind := !subjects.SameLinks(e.subjects.Standing(tenant, t.subject()), t.Subject())
-		isStopped := t.rare().Cancellation != nil && t.cutOff() != nil
-		return !callid.IsFact(t.id()) && (isBehind || isStopped)
-	})
+// noteUnsettled notes each task that may yet act by former links, or though it was cut off. A fact only tells of what is done.
+func (e *Engine) noteUnsettled(reading *wire.DocketReading, tenant, id string) {
+	for _, t := range e.tasksAbout(tenant, e.subjects.IDs(tenant, id)) {
+		switch {
+		case callid.IsFact(t.id()):
+		case t.rare().Cancellation != nil && t.cutOff() != nil:
+			docket.NoteBusy(reading, t.saved())
+		case !reading.Busy && t.Position != 0:
+			reading.Busy = !subjects.SameLinks(t.standingNow(), t.Subject())
+		}
+	}
 }
 
 // A linkedRequest is meant by a cancellation that names any id of its subject.

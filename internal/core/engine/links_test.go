@@ -201,6 +201,42 @@ func TestAReadThatTakesALinkHasTheDosesBeforeThat(t *testing.T) {
 	}
 }
 
+func TestLinkedIDsShareTheRoomOfOnePatient(t *testing.T) {
+	admitted := func(ids int) (count int) {
+		c := et.New(t)
+		for i := 1; i < ids; i++ {
+			linkIDs(t, c, "p0", fmt.Sprint("p", i))
+		}
+		for count < 300 && c.Offer(orderOf(c, fmt.Sprint("o", count), fmt.Sprint("p", count%ids), 1)).Created {
+			count++
+		}
+		return count
+	}
+	if alone, linked := admitted(1), admitted(8); linked != alone {
+		t.Errorf("one id has room for %d orders, and eight linked ones for %d", alone, linked)
+	}
+}
+
+// Its reason must not depend on whether the pass of the order ahead has woken it, which a replica that has restarted can't know.
+func TestAnOrderBehindALinkedIDsFailsAsOneBehindItsOwnDoes(t *testing.T) {
+	reasonFor := func(patient string) string {
+		c := et.New(t)
+		linkIDs(t, c, "ann", "bob")
+		c.Place(c.Order("lost", "ann", "warfarin"), et.Free)
+		c.TimeOut()
+		c.Place(c.Order("next", "ann", "warfarin"), et.Free)
+		c.Place(orderOf(c, "behind", patient, 1), et.Free)
+		for range 5 {
+			c.Tick(100 * time.Millisecond)
+		}
+		c.Tick(et.Deadline + time.Second)
+		return c.Lookup("behind").Reason
+	}
+	if own, linked := reasonFor("ann"), reasonFor("bob"); own != "blocked" || linked != own {
+		t.Errorf("it fails as %q under the same id, and as %q under a linked one", own, linked)
+	}
+}
+
 func TestAPrescriptionAndACancellationTakeALinkedID(t *testing.T) {
 	c := et.New(t)
 	prescribe(t, c)

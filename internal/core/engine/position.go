@@ -54,7 +54,7 @@ func (e *Engine) placeTasksOf(tenant string) {
 
 func (t liveTask) joinLanes() {
 	if t.hasRare && t.HoldsClaims {
-		t.engine.subjects.Readers.Add(t.tenantName(), t.Subject().GetLinked(), t.number)
+		t.engine.subjects.Readers.Add(t.tenantName(), t.Subject(), t.number)
 	}
 	for _, c := range t.claims() {
 		t.engine.lanes.Join(c.claim, t.Position)

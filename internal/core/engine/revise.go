@@ -92,12 +92,14 @@ func (e *Engine) claimantsOf(tenant string, claim planning.Claim) (tasks []liveT
 // ReadDocket returns one as it is now. It changes nothing.
 func (e *Engine) ReadDocket(tenant string, claim planning.Claim) *wire.DocketReading {
 	reading, subject := e.dockets.Read(tenant, e.stateKey(tenant, claim))
-	reading.Subject, reading.Busy = e.subjects.Standing(tenant, subject), claim.State == subjects.Table && e.isSubjectBusy(tenant, claim.Key)
+	if reading.Subject = e.subjects.Standing(tenant, subject); claim.State == subjects.Table {
+		e.noteUnsettled(reading, tenant, claim.Key)
+	}
 	for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
 		if task := e.claimant(c); callid.IsFact(task.id()) {
 			reading.Lagging = true
 		} else if !task.canFail() {
-			reading.Busy = true
+			docket.NoteBusy(reading, task.saved())
 		}
 	}
 	return reading

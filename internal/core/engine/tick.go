@@ -24,9 +24,10 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	if e.Halt() == "" {
 		tasks = slices.DeleteFunc(e.due(nowMS, rota), liveTask.waits)
 	}
-	blocked := blockedLanes{}
+	// One task's pass may wake another for nothing, and no outcome may depend on that.
+	blocked, woken := blockedLanes{}, slices.Clone(e.woken)
 	for _, task := range tasks {
-		if outcome := e.overdue(task, nowMS, blocked); outcome != pending {
+		if outcome := e.overdue(task, nowMS, blocked, woken); outcome != pending {
 			failures = append(failures, failure{task, outcome})
 		}
 	}
@@ -113,7 +114,7 @@ func (e *Engine) holdsOthersTooLong(c call) bool {
 }
 
 // overdue returns the failure of a task that has waited too long and may fail.
-func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outcome {
+func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes, woken []wokenTask) Outcome {
 	late := e.late(task, nowMS)
 	if !late && !task.inDoubt() || task.isDecided() || !task.canFail() {
 		return pending
@@ -127,7 +128,7 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 	}
 	// A task is still woken if a halt ended in this very entry. It could then go on and
 	// make a call, so it must not be run here. resume will fail it.
-	if !late || task.woken {
+	if _, wasWoken := slices.BinarySearchFunc(woken, task.number, wokenTask.compare); !late || wasWoken {
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.

@@ -418,6 +418,8 @@ type DocketReading struct {
 	Revised bool `protobuf:"varint,7,opt,name=revised,proto3" json:"revised,omitempty"`
 	// A fact has been admitted that the tally may still lack.
 	Lagging bool `protobuf:"varint,20,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The ids of the tasks that it has stopped, and whose calls have been redelivered.
+	Redelivered []string `protobuf:"bytes,21,rep,name=redelivered,proto3" json:"redelivered,omitempty"`
 	// The standing of the subject that its terms are about.
 	Subject       *Subject `protobuf:"bytes,570,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -508,6 +510,13 @@ func (x *DocketReading) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *DocketReading) GetRedelivered() []string {
+	if x != nil {
+		return x.Redelivered
+	}
+	return nil
 }
 
 func (x *DocketReading) GetSubject() *Subject {
@@ -606,7 +615,7 @@ const file_docket_proto_rawDesc = "" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\x04R\x05moves\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x9f\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc1\x02\n" +
 	"\rDocketReading\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\x03R\n" +
@@ -617,7 +626,8 @@ const file_docket_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\v2\x11.unidose.RevisionR\brevision\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x18\n" +
 	"\arevised\x18\a \x01(\bR\arevised\x12\x18\n" +
-	"\alagging\x18\x14 \x01(\bR\alagging\x12+\n" +
+	"\alagging\x18\x14 \x01(\bR\alagging\x12 \n" +
+	"\vredelivered\x18\x15 \x03(\tR\vredelivered\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\"4\n" +
 	"\n" +
 	"DocketName\x12\x14\n" +

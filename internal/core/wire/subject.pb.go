@@ -70,7 +70,7 @@ func (x CutOff_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutOff_Reach.Descriptor instead.
 func (CutOff_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_subject_proto_rawDescGZIP(), []int{2, 0}
+	return file_subject_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Subject is the terms of a subject's docket. A task keeps only linked, latest and earlier, which are its standing.
@@ -85,7 +85,9 @@ type Subject struct {
 	// Its own, the latest last.
 	CutOffs []*CutOff `protobuf:"bytes,4,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
 	// The rest of those that latest is the latest of, in order, with no signatures.
-	Earlier       []*CutOff `protobuf:"bytes,20,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*CutOff `protobuf:"bytes,20,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Only a task has these: the other subjects whose histories it claims, if they have links.
+	Others        []*OtherSubject `protobuf:"bytes,5,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,65 @@ func (x *Subject) GetEarlier() []*CutOff {
 	return nil
 }
 
+func (x *Subject) GetOthers() []*OtherSubject {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type OtherSubject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Linked        []string               `protobuf:"bytes,2,rep,name=linked,proto3" json:"linked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OtherSubject) Reset() {
+	*x = OtherSubject{}
+	mi := &file_subject_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OtherSubject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OtherSubject) ProtoMessage() {}
+
+func (x *OtherSubject) ProtoReflect() protoreflect.Message {
+	mi := &file_subject_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OtherSubject.ProtoReflect.Descriptor instead.
+func (*OtherSubject) Descriptor() ([]byte, []int) {
+	return file_subject_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OtherSubject) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OtherSubject) GetLinked() []string {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
 type SubjectLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Other string                 `protobuf:"bytes,1,opt,name=other,proto3" json:"other,omitempty"`
@@ -174,7 +235,7 @@ type SubjectLink struct {
 
 func (x *SubjectLink) Reset() {
 	*x = SubjectLink{}
-	mi := &file_subject_proto_msgTypes[1]
+	mi := &file_subject_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +247,7 @@ func (x *SubjectLink) String() string {
 func (*SubjectLink) ProtoMessage() {}
 
 func (x *SubjectLink) ProtoReflect() protoreflect.Message {
-	mi := &file_subject_proto_msgTypes[1]
+	mi := &file_subject_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +260,7 @@ func (x *SubjectLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectLink.ProtoReflect.Descriptor instead.
 func (*SubjectLink) Descriptor() ([]byte, []int) {
-	return file_subject_proto_rawDescGZIP(), []int{1}
+	return file_subject_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubjectLink) GetOther() string {
@@ -272,7 +333,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_subject_proto_msgTypes[2]
+	mi := &file_subject_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +345,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_subject_proto_msgTypes[2]
+	mi := &file_subject_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +358,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_subject_proto_rawDescGZIP(), []int{2}
+	return file_subject_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CutOff) GetName() string {
@@ -348,7 +409,7 @@ type SubjectChange struct {
 
 func (x *SubjectChange) Reset() {
 	*x = SubjectChange{}
-	mi := &file_subject_proto_msgTypes[3]
+	mi := &file_subject_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +421,7 @@ func (x *SubjectChange) String() string {
 func (*SubjectChange) ProtoMessage() {}
 
 func (x *SubjectChange) ProtoReflect() protoreflect.Message {
-	mi := &file_subject_proto_msgTypes[3]
+	mi := &file_subject_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +434,7 @@ func (x *SubjectChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectChange.ProtoReflect.Descriptor instead.
 func (*SubjectChange) Descriptor() ([]byte, []int) {
-	return file_subject_proto_rawDescGZIP(), []int{3}
+	return file_subject_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubjectChange) GetOther() string {
@@ -408,13 +469,17 @@ var File_subject_proto protoreflect.FileDescriptor
 
 const file_subject_proto_rawDesc = "" +
 	"\n" +
-	"\rsubject.proto\x12\aunidose\"\xcd\x01\n" +
+	"\rsubject.proto\x12\aunidose\"\xfc\x01\n" +
 	"\aSubject\x12\x16\n" +
 	"\x06linked\x18\x01 \x03(\tR\x06linked\x12'\n" +
 	"\x06latest\x18\x02 \x01(\v2\x0f.unidose.CutOffR\x06latest\x12*\n" +
 	"\x05links\x18\x03 \x03(\v2\x14.unidose.SubjectLinkR\x05links\x12*\n" +
 	"\bcut_offs\x18\x04 \x03(\v2\x0f.unidose.CutOffR\acutOffs\x12)\n" +
-	"\aearlier\x18\x14 \x03(\v2\x0f.unidose.CutOffR\aearlier\"\xbf\x01\n" +
+	"\aearlier\x18\x14 \x03(\v2\x0f.unidose.CutOffR\aearlier\x12-\n" +
+	"\x06others\x18\x05 \x03(\v2\x15.unidose.OtherSubjectR\x06others\"6\n" +
+	"\fOtherSubject\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06linked\x18\x02 \x03(\tR\x06linked\"\xbf\x01\n" +
 	"\vSubjectLink\x12\x14\n" +
 	"\x05other\x18\x01 \x01(\tR\x05other\x12\x18\n" +
 	"\bas_of_ns\x18\x02 \x01(\x03R\x06asOfNs\x12\x16\n" +
@@ -454,26 +519,28 @@ func file_subject_proto_rawDescGZIP() []byte {
 }
 
 var file_subject_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_subject_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_subject_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_subject_proto_goTypes = []any{
 	(CutOff_Reach)(0),     // 0: unidose.CutOff.Reach
 	(*Subject)(nil),       // 1: unidose.Subject
-	(*SubjectLink)(nil),   // 2: unidose.SubjectLink
-	(*CutOff)(nil),        // 3: unidose.CutOff
-	(*SubjectChange)(nil), // 4: unidose.SubjectChange
+	(*OtherSubject)(nil),  // 2: unidose.OtherSubject
+	(*SubjectLink)(nil),   // 3: unidose.SubjectLink
+	(*CutOff)(nil),        // 4: unidose.CutOff
+	(*SubjectChange)(nil), // 5: unidose.SubjectChange
 }
 var file_subject_proto_depIdxs = []int32{
-	3, // 0: unidose.Subject.latest:type_name -> unidose.CutOff
-	2, // 1: unidose.Subject.links:type_name -> unidose.SubjectLink
-	3, // 2: unidose.Subject.cut_offs:type_name -> unidose.CutOff
-	3, // 3: unidose.Subject.earlier:type_name -> unidose.CutOff
-	0, // 4: unidose.CutOff.reach:type_name -> unidose.CutOff.Reach
-	0, // 5: unidose.SubjectChange.reach:type_name -> unidose.CutOff.Reach
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: unidose.Subject.latest:type_name -> unidose.CutOff
+	3, // 1: unidose.Subject.links:type_name -> unidose.SubjectLink
+	4, // 2: unidose.Subject.cut_offs:type_name -> unidose.CutOff
+	4, // 3: unidose.Subject.earlier:type_name -> unidose.CutOff
+	2, // 4: unidose.Subject.others:type_name -> unidose.OtherSubject
+	0, // 5: unidose.CutOff.reach:type_name -> unidose.CutOff.Reach
+	0, // 6: unidose.SubjectChange.reach:type_name -> unidose.CutOff.Reach
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_subject_proto_init() }
@@ -487,7 +554,7 @@ func file_subject_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subject_proto_rawDesc), len(file_subject_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -22,8 +24,8 @@ type Cancellation struct {
 	Settled bool
 	// Signature is that of the first cancellation of the id.
 	record.Signature
-	// redelivered is the id of its task, if a call that is out has been sent again under its key.
-	redelivered string
+	// redelivered has the id of its task, if a call that is out has been sent again under its key.
+	redelivered []string
 	// Unknown says that the id has no task. One that has expired may have taken effect.
 	Unknown bool
 }
@@ -92,7 +94,7 @@ func unlessUnauthorized(err error) error {
 
 // awaitCall waits to hear how a call that is out ends.
 func (s Service) awaitCall(ctx context.Context, grant access.Grant, cancel *wire.Cancel, stored *Cancellation, deadline time.Time) (*Cancellation, error) {
-	if err := s.awaitRedelivery(ctx, grant, cancel.Tenant, stored); err != nil {
+	if err := s.awaitRedelivery(ctx, grant, cancel.Tenant, stored.redelivered); err != nil {
 		return nil, unlessUnauthorized(err)
 	}
 	wait := time.Until(deadline)
@@ -110,21 +112,19 @@ func (s Service) awaitCall(ctx context.Context, grant access.Grant, cancel *wire
 }
 
 // awaitRedelivery keeps the sender from being told that nothing more is sent, while a vote that can't be recalled waits at a shim.
-func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant string, stored *Cancellation) error {
-	if stored.redelivered == "" {
+func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant string, ids []string) error {
+	if len(ids) == 0 {
 		return nil
 	}
 	return s.read(ctx, grant, tenant, redeliveryWait, func(e *engine.Engine, _ uint64) bool {
-		return !e.HasUnsentRedelivery(tenant, stored.redelivered)
+		return !slices.ContainsFunc(ids, func(id string) bool { return e.HasUnsentRedelivery(tenant, id) })
 	})
 }
 
 func cancellationOf(task *wire.Task) *Cancellation {
 	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation), Unknown: task.Request == nil}
-	for _, call := range task.Calls {
-		if call.GetBinding().GetFollowUp().GetRedeliveries() > 0 {
-			stored.redelivered = task.Id
-		}
+	if docket.WasRedelivered(task) {
+		stored.redelivered = []string{task.Id}
 	}
 	return stored
 }

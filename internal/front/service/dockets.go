@@ -91,6 +91,9 @@ func (s Service) Revise(ctx context.Context, grant access.Grant, q DocketQuery, 
 			return nil, err
 		}
 	}
+	if err := s.awaitRedelivery(ctx, grant, q.Tenant, reading.Redelivered); err != nil {
+		return nil, unlessUnauthorized(err)
+	}
 	return s.awaitStop(ctx, grant, q, reading, deadline), nil
 }
 

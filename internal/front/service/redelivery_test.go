@@ -7,6 +7,7 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/service"
@@ -23,7 +24,11 @@ func (s stillCell) Do(_ context.Context, request *replica.Request, _ time.Durati
 	if request.Command == nil {
 		return replica.Answer{Request: request, Unavailable: !request.Read(s.cell.Engine, 0)}
 	}
-	request.Command.GetCancel().By = "" // The cell knows no tokens.
+	if revise := request.Command.GetRevise(); revise != nil { // The cell knows no tokens.
+		revise.By = ""
+	} else {
+		request.Command.GetCancel().By = ""
+	}
 	receipt := s.cell.Commit(request.Command)
 	return replica.Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record}
 }
@@ -36,7 +41,8 @@ func TestACancellationIsNotConfirmedJustAsAPausedShimTakesUpARedelivery(t *testi
 	cancelBehindARedelivery(t, 12)
 }
 
-func cancelBehindARedelivery(t *testing.T, pausedTicks int) {
+// redelivering returns a cell whose order o1 has a redelivery that waits at its shim.
+func redelivering(t *testing.T) *et.Cell {
 	c := et.New(t)
 	keyed := &wire.OpenEpoch{System: "cabinet", Number: 2, Nonce: 2, Abilities: &wire.Abilities{KeyKeptMs: time.Hour.Milliseconds()}}
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: keyed}})
@@ -44,7 +50,28 @@ func cancelBehindARedelivery(t *testing.T, pausedTicks int) {
 	for len(c.Epoch("cabinet").Stream()) < 2 {
 		c.Tick(100 * time.Millisecond)
 	}
+	return c
+}
 
+func TestADischargeIsNotAnsweredWhileARedeliveryWaitsAtItsShim(t *testing.T) {
+	c := redelivering(t)
+	front, grant := service.New(pharmacy.Definition, stillCell{cell: c}), adminGrant(t, t.TempDir(), "rph")
+	query := service.DocketQuery{Tenant: et.Hospital, Claim: subjects.Claim("ann"), Judge: func(*wire.DocketReading) (bool, string) { return true, "ann" }}
+	discharge := func(visit string) (*wire.DocketReading, error) {
+		return front.Revise(t.Context(), grant, query, wire.Marshal(&wire.SubjectChange{CutOff: visit}), c.Now, "a test")
+	}
+	if reading, err := discharge("v1"); !errors.Is(err, service.ErrUnavailable) {
+		t.Fatalf("before the shim's word it gave %v, with error %v", reading, err)
+	}
+	c.WantSent("cabinet", "o1", "redeliver o1")
+	c.TimeOut()
+	if reading, err := discharge("v2"); err != nil || !reading.Busy {
+		t.Errorf("after the shim's word it gave %v, with error %v", reading, err)
+	}
+}
+
+func cancelBehindARedelivery(t *testing.T, pausedTicks int) {
+	c := redelivering(t)
 	front, grant := service.New(pharmacy.Definition, stillCell{cell: c}), adminGrant(t, t.TempDir(), "rph")
 	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
 		t.Fatalf("before the shim's word it gave %+v, with error %v", stored, err)

@@ -52,6 +52,14 @@ func HistoryKey(tenant string, claim planning.Claim) string {
 	return string(AppendHistoryKey(nil, tenant, claim))
 }
 
+// HistoryKeys returns that of each claim.
+func HistoryKeys(tenant string, claims []planning.Claim) (keys []string) {
+	for _, claim := range claims {
+		keys = append(keys, HistoryKey(tenant, claim))
+	}
+	return keys
+}
+
 func AppendHistoryKey(key []byte, tenant string, claim planning.Claim) []byte {
 	key = append(append(key, tenant...), '/')
 	return append(append(append(key, claim.State...), '/'), claim.Key...)

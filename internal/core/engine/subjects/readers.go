@@ -3,6 +3,8 @@ package subjects
 import (
 	"maps"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Readers finds the tasks that go by a link to an id, even once that link has been undone.
@@ -13,9 +15,9 @@ type Readers struct {
 
 type tenantsID struct{ tenant, id string }
 
-// Add notes that the task with that number goes by links to those ids.
-func (r *Readers) Add(tenant string, ids []string, task uint64) {
-	for _, id := range ids {
+// Add notes that the task with that number goes by that standing.
+func (r *Readers) Add(tenant string, standing *wire.Subject, task uint64) {
+	for _, id := range allLinked(standing) {
 		if r.byID == nil {
 			r.byID = map[tenantsID]map[uint64]struct{}{}
 		}
@@ -28,8 +30,8 @@ func (r *Readers) Add(tenant string, ids []string, task uint64) {
 }
 
 // Remove undoes Add, if that was called.
-func (r *Readers) Remove(tenant string, ids []string, task uint64) {
-	for _, id := range ids {
+func (r *Readers) Remove(tenant string, standing *wire.Subject, task uint64) {
+	for _, id := range allLinked(standing) {
 		key := tenantsID{tenant, id}
 		if delete(r.byID[key], task); len(r.byID[key]) == 0 {
 			delete(r.byID, key)

@@ -102,6 +102,3 @@ func (s *Store) ChangedAfter(tenant, id string) uint64 {
 func (s *Store) IDs(tenant, id string) []string {
 	return append([]string{id}, s.load(tenant, id).GetLinked()...)
 }
-
-// SameLinks compares two standings of one id.
-func SameLinks(a, b *wire.Subject) bool { return slices.Equal(a.GetLinked(), b.GetLinked()) }

@@ -56,12 +56,13 @@ func TestAPairsChangesLeaveTheSameLinkInAnyOrder(t *testing.T) {
 
 func TestReadersAreFoundUnderEachIDUntilTheyAreRemoved(t *testing.T) {
 	var readers subjects.Readers
-	readers.Add("h1", []string{"p1", "p2"}, 9)
-	readers.Add("h1", []string{"p2"}, 4)
+	both := &wire.Subject{Linked: []string{"p1"}, Others: []*wire.OtherSubject{{Id: "p3", Linked: []string{"p2"}}}}
+	readers.Add("h1", both, 9)
+	readers.Add("h1", &wire.Subject{Linked: []string{"p2"}}, 4)
 	if found := readers.Of("h1", "p2"); !slices.Equal(found, []uint64{4, 9}) || readers.Of("h2", "p2") != nil {
 		t.Errorf("p2 has the readers %v, or another tenant's has some", found)
 	}
-	if readers.Remove("h1", []string{"p1", "p2"}, 9); readers.Of("h1", "p1") != nil || len(readers.Of("h1", "p2")) != 1 {
+	if readers.Remove("h1", both, 9); readers.Of("h1", "p1") != nil || len(readers.Of("h1", "p2")) != 1 {
 		t.Error("a reader that was removed is still found, or has taken another with it")
 	}
 }
