@@ -225,10 +225,10 @@ func TestAnOrderBehindALinkedIDsFailsAsOneBehindItsOwnDoes(t *testing.T) {
 		c.Place(c.Order("lost", "ann", "warfarin"), et.Free)
 		c.TimeOut()
 		c.Place(c.Order("next", "ann", "warfarin"), et.Free)
-		c.Place(orderOf(c, "behind", patient, 1), et.Free)
-		for range 5 {
+		for c.LastPosition() < 2 { // It stands aside at first.
 			c.Tick(100 * time.Millisecond)
 		}
+		c.Place(orderOf(c, "behind", patient, 1), et.Free)
 		c.Tick(et.Deadline + time.Second)
 		return c.Lookup("behind").Reason
 	}
