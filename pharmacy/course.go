@@ -76,44 +76,60 @@ func dosesIn(course once.Tallied[stored.Course]) int64 {
 // gap is the least time between two doses.
 func (c course) gap() time.Duration { return seconds(c.Terms.GetTerms().GetEveryS()) - c.early() }
 
-// A course keeps the times of its latest few doses, and within a bound of all that an order may be near, whichever of them come off.
-const fewDoses, mostDoses, overtakingMS = 4, 256, 120_000
+// A course keeps the times of its latest doses, whatever its gap, since later terms may widen that and any dose may come off.
+// Within a bound, it also keeps all that an order may be near. Each other dose is dropped: it is taken to be as near as it can be.
+const keptDoses, mostDoses, overtakingMS = 64, 256, 120_000
 
-// withDose returns those times.
-func withDose(latestMS []int64, admittedMS, gapMS int64) []int64 {
-	place, _ := slices.BinarySearch(latestMS, admittedMS)
-	latestMS = slices.Insert(latestMS, place, admittedMS)
-	for len(latestMS) > mostDoses || len(latestMS) > fewDoses && latestMS[1] < admittedMS-gapMS-overtakingMS {
-		latestMS = latestMS[1:]
+// timesOf returns the times that a course keeps, and the rest. Before format 14, the oldest time stood for the dropped doses too.
+func timesOf(tally *stored.Course) (latestMS []int64, dropped, droppedMS int64) {
+	if unlisted := tally.Doses - int64(len(tally.LatestMs)); tally.Dropped == 0 && unlisted > 0 && len(tally.LatestMs) > 0 {
+		return tally.LatestMs[1:], unlisted + 1, tally.LatestMs[0]
 	}
-	return latestMS
+	return tally.LatestMs, tally.Dropped, tally.DroppedMs
 }
 
 func (c course) add(at time.Time) {
-	c.Tally.Doses++
-	c.Tally.LatestMs = withDose(c.Tally.LatestMs, at.UnixMilli(), c.gap().Milliseconds())
+	latestMS, dropped, droppedMS := timesOf(c.Tally)
+	place, _ := slices.BinarySearch(latestMS, at.UnixMilli())
+	latestMS = slices.Insert(latestMS, place, at.UnixMilli())
+	farMS := at.UnixMilli() - c.gap().Milliseconds() - overtakingMS
+	for len(latestMS) > mostDoses || len(latestMS) > keptDoses && latestMS[0] < farMS {
+		latestMS, dropped, droppedMS = latestMS[1:], dropped+1, max(droppedMS, latestMS[0])
+	}
+	c.Tally.Doses, c.Tally.LatestMs, c.Tally.Dropped, c.Tally.DroppedMs = c.Tally.Doses+1, latestMS, dropped, droppedMS
 }
 
-// removeFromCourse keeps the oldest time for as long as it stands for earlier doses too.
 func removeFromCourse(tally *stored.Course, at time.Time) {
-	if place, _ := slices.BinarySearch(tally.LatestMs, at.UnixMilli()+1); place > 0 && tally.LatestMs[place-1] == at.UnixMilli() {
-		if place > 1 || tally.Doses <= int64(len(tally.LatestMs)) {
-			tally.LatestMs = slices.Delete(tally.LatestMs, place-1, place)
+	latestMS, dropped, droppedMS := timesOf(tally)
+	if place, isKept := slices.BinarySearch(latestMS, at.UnixMilli()); isKept {
+		latestMS = slices.Delete(latestMS, place, place+1)
+	} else if dropped > 0 && at.UnixMilli() <= droppedMS {
+		if dropped--; dropped == 0 {
+			droppedMS = 0
 		}
 	}
-	tally.Doses = max(0, tally.Doses-1)
+	tally.Doses, tally.LatestMs, tally.Dropped, tally.DroppedMs = max(0, tally.Doses-1), latestMS, dropped, droppedMS
 }
 
 // dosesNear returns the admissions that are less than the gap from that one. An order may have been overtaken, so those can be later.
 func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
-	admissions := slices.Clone(c.Amended)
-	for i, ms := range c.Tally.LatestMs {
-		if mayHideOthers := i == 0 && c.Tally.Doses > int64(len(c.Tally.LatestMs)); mayHideOthers {
-			ms = min(ms, at.UnixMilli())
+	var near []time.Time
+	note := func(other time.Time) {
+		if at.Sub(other).Abs() < gap {
+			near = append(near, other)
 		}
-		admissions = append(admissions, time.UnixMilli(ms))
 	}
-	return slices.DeleteFunc(admissions, func(other time.Time) bool { return at.Sub(other).Abs() >= gap })
+	for _, amended := range c.Amended {
+		note(amended)
+	}
+	latestMS, dropped, droppedMS := timesOf(c.Tally)
+	if dropped > 0 {
+		note(time.UnixMilli(min(droppedMS, at.UnixMilli())))
+	}
+	for _, ms := range latestMS {
+		note(time.UnixMilli(ms))
+	}
+	return near
 }
 
 // early is how much less far back step 3 looks. Doses that are each a little early or late then don't add up to one too many.

@@ -473,8 +473,11 @@ func (x *Moment) GetNs() int64 {
 type Course struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Doses int64                  `protobuf:"varint,1,opt,name=doses,proto3" json:"doses,omitempty"`
-	// When the latest few were admitted, in order.
+	// When the latest were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
+	// How many others there are, and a time that none of those is after.
+	Dropped   int64 `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedMs int64 `protobuf:"varint,21,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
 	Accepted      []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -523,6 +526,20 @@ func (x *Course) GetLatestMs() []int64 {
 		return x.LatestMs
 	}
 	return nil
+}
+
+func (x *Course) GetDropped() int64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Course) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
 }
 
 func (x *Course) GetAccepted() []string {
@@ -574,10 +591,13 @@ const file_prescription_proto_rawDesc = "" +
 	"\aSTOPPED\x10\x02\",\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"W\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\"\x90\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
-	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
+	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x18\n" +
+	"\adropped\x18\x14 \x01(\x03R\adropped\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x15 \x01(\x03R\tdroppedMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x03(\tR\bacceptedB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (

@@ -389,6 +389,20 @@ func (m *Course) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Dropped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dropped))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Accepted) > 0 {
 		for iNdEx := len(m.Accepted) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Accepted[iNdEx])
@@ -594,6 +608,12 @@ func (m *Course) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Dropped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Dropped))
+	}
+	if m.DroppedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1748,6 +1768,44 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Accepted = append(m.Accepted, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			m.Dropped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Dropped |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedMs", wireType)
+			}
+			m.DroppedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
