@@ -33,6 +33,7 @@ func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err erro
 	if c.Tallied, err = prescriptions.Tally(t, o.prescription); err != nil {
 		return c, err
 	}
+	c.judgeEarly(o.patient)
 	terms := c.Terms.Terms
 	if most := terms.GetMaxDoses(); most > 0 && dosesIn(c.Tallied) >= most && !passed {
 		return c, rejectComplete(t, most)
@@ -151,7 +152,9 @@ func (c *course) count(t *once.Task, o *order) {
 		return
 	}
 	tally := c.Tally
+	admittedMS := t.AdmittedAt().UnixMilli()
 	c.add(t.AdmittedAt())
+	c.list(&stored.Listed{Id: t.ID(), AdmittedMs: admittedMS, AtMs: admittedMS, Quantity: o.quantity}, t.AdmittedAt())
 	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
 		tally.Accepted = append(tally.Accepted, other)
 	}

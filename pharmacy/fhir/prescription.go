@@ -85,7 +85,7 @@ func (d *door) readStop(w *withdrawal, resource node, keys keys) error {
 	if asOf == "" && w.Holds {
 		return errUndatedHold
 	}
-	w.status = resend.StatusOf(w.Withdrawal, asOf)
+	w.status = keys.present.prescribing(resend.StatusOf(w.Withdrawal, asOf))
 	if !w.Holds || w.OnlyIfKnown {
 		return nil
 	}
@@ -194,20 +194,27 @@ func (k key) identifierFor(id string) r4.Identifier {
 	return r4.Identifier{Value: &id}
 }
 
+// prescribing takes a system that is the hospital's key for a sender's name, and not for a namespace. Every prescription
+// is shown with that system, whichever door it came by, so it contradicts no namespace of HL7's. The change may be nil.
+func (k key) prescribing(change *pharmacy.Change) *pharmacy.Change {
+	if change != nil && isURI(string(k)) && change.Origin.Namespace == string(k) {
+		change.Origin = pharmacy.Origin{Door: doorName, Sender: string(k)}
+	}
+	return change
+}
+
 func lastStep(reference string) string { return reference[strings.LastIndex(reference, "/")+1:] }
 
 // prescriptionSought returns the one that a search names, if it names one. A search for its dispenses is noted in the query instead.
 func (d *door) prescriptionSought(ctx context.Context, grant once.Grant, hospital string, q *query) (match *pharmacy.Prescription, _ error) {
-	seeksDoses := q.by.name == byPrescription.name
-	if q.by.name == "" || q.by.ofPatient || q.kind != requests.kind && !seeksDoses {
+	if q.by.name == byPrescription.name {
+		return nil, d.seekDoses(ctx, grant, hospital, q)
+	}
+	if q.by.name == "" || q.by.ofPatient || q.kind != requests.kind {
 		return nil, nil
 	}
 	p, err := d.prescriptionOf(ctx, grant, hospital, q.by.id(q.value))
-	switch {
-	case p == nil:
-	case seeksDoses:
-		q.under = p
-	case isAsked(q.intents, "order") && isAsked(q.statuses, statusOfPrescription(p)):
+	if p != nil && isAsked(q.intents, "order") && isAsked(q.statuses, statusOfPrescription(p)) {
 		return p, nil
 	}
 	return nil, err

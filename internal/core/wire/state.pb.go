@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -2669,7 +2669,9 @@ type NameEntry struct {
 	// Only in an entry that tells a move of a revision. See engine/revise.go.
 	Revised *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
 	// A replay has seen a call of a fact with this id, which the cell had forgotten.
-	LostFact      bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
+	LostFact bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
+	// The latest cancellations of ids that were known by the name, and that came too late for their own tasks.
+	Late          []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2746,6 +2748,74 @@ func (x *NameEntry) GetLostFact() bool {
 	return false
 }
 
+func (x *NameEntry) GetLate() []*Late {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+// Late is a cancellation that stops only the children of its id. The particulars are those of the id's task.
+type Late struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cancellation  *Signature             `protobuf:"bytes,2,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	Particulars   []string               `protobuf:"bytes,3,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Late) Reset() {
+	*x = Late{}
+	mi := &file_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Late) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Late) ProtoMessage() {}
+
+func (x *Late) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Late.ProtoReflect.Descriptor instead.
+func (*Late) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Late) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Late) GetCancellation() *Signature {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
+}
+
+func (x *Late) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
 // Overriding is what makes a task the override of another, its first. See engine/override.go.
 type Overriding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2763,7 +2833,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2845,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2858,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2830,7 +2900,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2912,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2925,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2891,7 +2961,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2973,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2986,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Wait) GetCall() string {
@@ -2971,7 +3041,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3053,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3066,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -3023,7 +3093,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3105,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3118,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -3131,7 +3201,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3213,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3226,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settled) GetCall() string {
@@ -3270,7 +3340,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3352,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3365,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -3505,7 +3575,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3587,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3600,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -3721,7 +3791,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3803,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3816,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3828,14 +3898,16 @@ type LogHead struct {
 	// The replica holds a charter that is not yet spent. See replica/charter.go.
 	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// The machine on which the disk was last trusted, or zero. See replica/loss.go.
-	Machine       uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The last markers that the disk left where it has run before, oldest first.
+	Left          []*Marker `protobuf:"bytes,462,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3919,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3932,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3954,6 +4026,13 @@ func (x *LogHead) GetMachine() uint64 {
 	return 0
 }
 
+func (x *LogHead) GetLeft() []*Marker {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 // LogFrame is one write of the log, as it lies on the disk.
 type LogFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3967,7 +4046,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4058,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4071,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -4029,7 +4108,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4120,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4133,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -4089,7 +4168,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4180,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4193,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{28}
+	return file_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -4142,7 +4221,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4233,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4246,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26, 0}
+	return file_state_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -4484,7 +4563,7 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xe4\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\x88\x02\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
@@ -4492,7 +4571,12 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
 	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\x1c\n" +
-	"\tlost_fact\x18\x84\v \x01(\bR\blostFactJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
+	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x12\"\n" +
+	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
+	"\x04Late\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
+	"\fcancellation\x18\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12 \n" +
+	"\vparticulars\x18\x03 \x03(\tR\vparticulars\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
@@ -4609,7 +4693,7 @@ const file_state_proto_rawDesc = "" +
 	"\runsent_number\x18\xbd\n" +
 	" \x01(\x04R\funsentNumber\x12\"\n" +
 	"\fforwarded_ms\x18\xbe\n" +
-	" \x01(\x03R\vforwardedMs\"\x87\x03\n" +
+	" \x01(\x03R\vforwardedMs\"\xad\x03\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -4626,7 +4710,8 @@ const file_state_proto_rawDesc = "" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
 	"outvotedBy\x12\x1d\n" +
 	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12\x19\n" +
-	"\amachine\x18\xad\x02 \x01(\x06R\amachine\"\xc2\x01\n" +
+	"\amachine\x18\xad\x02 \x01(\x06R\amachine\x12$\n" +
+	"\x04left\x18\xce\x03 \x03(\v2\x0f.unidose.MarkerR\x04left\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +
@@ -4656,7 +4741,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4676,119 +4761,123 @@ var file_state_proto_goTypes = []any{
 	(*Debt)(nil),           // 15: unidose.Debt
 	(*Task)(nil),           // 16: unidose.Task
 	(*NameEntry)(nil),      // 17: unidose.NameEntry
-	(*Overriding)(nil),     // 18: unidose.Overriding
-	(*Sending)(nil),        // 19: unidose.Sending
-	(*Wait)(nil),           // 20: unidose.Wait
-	(*History)(nil),        // 21: unidose.History
-	(*HistoryEntry)(nil),   // 22: unidose.HistoryEntry
-	(*Settled)(nil),        // 23: unidose.Settled
-	(*Call)(nil),           // 24: unidose.Call
-	(*Binding)(nil),        // 25: unidose.Binding
-	(*FollowUp)(nil),       // 26: unidose.FollowUp
-	(*LogHead)(nil),        // 27: unidose.LogHead
-	(*LogFrame)(nil),       // 28: unidose.LogFrame
-	(*Marker)(nil),         // 29: unidose.Marker
-	(*Round)(nil),          // 30: unidose.Round
-	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*Holders)(nil),        // 32: unidose.Holders
-	(*CellVersion)(nil),    // 33: unidose.CellVersion
-	(*Settings)(nil),       // 34: unidose.Settings
-	(*Timekeeping)(nil),    // 35: unidose.Timekeeping
-	(*Cohorts)(nil),        // 36: unidose.Cohorts
-	(*Eras)(nil),           // 37: unidose.Eras
-	(*Horizon)(nil),        // 38: unidose.Horizon
-	(*Unexported)(nil),     // 39: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 40: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 41: unidose.Tenancy
-	(*TrailState)(nil),     // 42: unidose.TrailState
-	(*Lineage)(nil),        // 43: unidose.Lineage
-	(*RollCall)(nil),       // 44: unidose.RollCall
-	(*Fence)(nil),          // 45: unidose.Fence
-	(*Replay)(nil),         // 46: unidose.Replay
-	(*Waiting)(nil),        // 47: unidose.Waiting
-	(*Callers)(nil),        // 48: unidose.Callers
-	(*TenantSet)(nil),      // 49: unidose.TenantSet
-	(*Seating)(nil),        // 50: unidose.Seating
-	(*Unmoved)(nil),        // 51: unidose.Unmoved
-	(*Incident)(nil),       // 52: unidose.Incident
-	(*HoldCalls)(nil),      // 53: unidose.HoldCalls
-	(*Abilities)(nil),      // 54: unidose.Abilities
-	(*Resolve)(nil),        // 55: unidose.Resolve
-	(*Signature)(nil),      // 56: unidose.Signature
-	(*Subject)(nil),        // 57: unidose.Subject
-	(*Seat)(nil),           // 58: unidose.Seat
-	(*DocketName)(nil),     // 59: unidose.DocketName
-	(*Consent)(nil),        // 60: unidose.Consent
+	(*Late)(nil),           // 18: unidose.Late
+	(*Overriding)(nil),     // 19: unidose.Overriding
+	(*Sending)(nil),        // 20: unidose.Sending
+	(*Wait)(nil),           // 21: unidose.Wait
+	(*History)(nil),        // 22: unidose.History
+	(*HistoryEntry)(nil),   // 23: unidose.HistoryEntry
+	(*Settled)(nil),        // 24: unidose.Settled
+	(*Call)(nil),           // 25: unidose.Call
+	(*Binding)(nil),        // 26: unidose.Binding
+	(*FollowUp)(nil),       // 27: unidose.FollowUp
+	(*LogHead)(nil),        // 28: unidose.LogHead
+	(*LogFrame)(nil),       // 29: unidose.LogFrame
+	(*Marker)(nil),         // 30: unidose.Marker
+	(*Round)(nil),          // 31: unidose.Round
+	(*LogFrame_Entry)(nil), // 32: unidose.LogFrame.Entry
+	(*Holders)(nil),        // 33: unidose.Holders
+	(*CellVersion)(nil),    // 34: unidose.CellVersion
+	(*Settings)(nil),       // 35: unidose.Settings
+	(*Timekeeping)(nil),    // 36: unidose.Timekeeping
+	(*Cohorts)(nil),        // 37: unidose.Cohorts
+	(*Eras)(nil),           // 38: unidose.Eras
+	(*Horizon)(nil),        // 39: unidose.Horizon
+	(*Unexported)(nil),     // 40: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 41: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 42: unidose.Tenancy
+	(*TrailState)(nil),     // 43: unidose.TrailState
+	(*Lineage)(nil),        // 44: unidose.Lineage
+	(*RollCall)(nil),       // 45: unidose.RollCall
+	(*Fence)(nil),          // 46: unidose.Fence
+	(*Replay)(nil),         // 47: unidose.Replay
+	(*Waiting)(nil),        // 48: unidose.Waiting
+	(*Callers)(nil),        // 49: unidose.Callers
+	(*TenantSet)(nil),      // 50: unidose.TenantSet
+	(*Seating)(nil),        // 51: unidose.Seating
+	(*Unmoved)(nil),        // 52: unidose.Unmoved
+	(*Incident)(nil),       // 53: unidose.Incident
+	(*HoldCalls)(nil),      // 54: unidose.HoldCalls
+	(*Abilities)(nil),      // 55: unidose.Abilities
+	(*Resolve)(nil),        // 56: unidose.Resolve
+	(*Signature)(nil),      // 57: unidose.Signature
+	(*Subject)(nil),        // 58: unidose.Subject
+	(*Seat)(nil),           // 59: unidose.Seat
+	(*DocketName)(nil),     // 60: unidose.DocketName
+	(*Consent)(nil),        // 61: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
-	33, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
-	34, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
-	35, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	36, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	37, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
-	38, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
+	33, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
+	34, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
+	35, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
+	36, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	37, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	38, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
+	39, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
 	4,  // 7: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	39, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	40, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	40, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	41, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
 	9,  // 10: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 11: unidose.EngineState.switchover:type_name -> unidose.Switchover
 	16, // 12: unidose.EngineState.tasks:type_name -> unidose.Task
-	41, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	42, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
-	43, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
-	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
-	47, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
-	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
-	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
-	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
-	49, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
-	50, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
-	51, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	52, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
+	42, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	43, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
+	44, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	45, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	46, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
+	47, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
+	48, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	46, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	47, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	49, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	50, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
+	51, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
+	52, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	53, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
 	7,  // 27: unidose.EngineState.parking:type_name -> unidose.Parking
 	6,  // 28: unidose.EngineState.ends:type_name -> unidose.Ends
-	53, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	54, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	8,  // 30: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	54, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	55, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
 	13, // 32: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 33: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
 	11, // 34: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
 	15, // 35: unidose.SystemHealth.debts:type_name -> unidose.Debt
 	14, // 36: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 37: unidose.Task.calls:type_name -> unidose.Call
-	55, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 39: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 40: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 42: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 43: unidose.Task.resends:type_name -> unidose.Sending
-	56, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
+	25, // 37: unidose.Task.calls:type_name -> unidose.Call
+	56, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
+	24, // 39: unidose.Task.settled:type_name -> unidose.Settled
+	31, // 40: unidose.Task.placed_round:type_name -> unidose.Round
+	31, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
+	21, // 42: unidose.Task.waits:type_name -> unidose.Wait
+	20, // 43: unidose.Task.resends:type_name -> unidose.Sending
+	57, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
+	19, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
 	17, // 46: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	57, // 47: unidose.Task.subject:type_name -> unidose.Subject
-	58, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	59, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	56, // 51: unidose.Overriding.signature:type_name -> unidose.Signature
-	60, // 52: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 53: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 54: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 55: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 56: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 57: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 58: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 59: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 60: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 61: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 62: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	58, // 47: unidose.Task.subject:type_name -> unidose.Subject
+	59, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
+	20, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	60, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	18, // 51: unidose.NameEntry.late:type_name -> unidose.Late
+	57, // 52: unidose.Late.cancellation:type_name -> unidose.Signature
+	57, // 53: unidose.Overriding.signature:type_name -> unidose.Signature
+	61, // 54: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 55: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	23, // 56: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 57: unidose.Call.stage:type_name -> unidose.Call.Stage
+	26, // 58: unidose.Call.binding:type_name -> unidose.Binding
+	27, // 59: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 60: unidose.Binding.recipient:type_name -> unidose.Recipient
+	30, // 61: unidose.LogHead.marker:type_name -> unidose.Marker
+	30, // 62: unidose.LogHead.inherited:type_name -> unidose.Marker
+	30, // 63: unidose.LogHead.left:type_name -> unidose.Marker
+	28, // 64: unidose.LogFrame.head:type_name -> unidose.LogHead
+	32, // 65: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4810,14 +4899,14 @@ func file_state_proto_init() {
 	file_version_proto_init()
 	file_waiting_proto_init()
 	file_witness_proto_init()
-	file_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,7 +58,7 @@ func TestADischargeIsNotAnsweredWhileARedeliveryWaitsAtItsShim(t *testing.T) {
 	front, grant := service.New(pharmacy.Definition, stillCell{cell: c}), adminGrant(t, t.TempDir(), "rph")
 	query := service.DocketQuery{Tenant: et.Hospital, Claim: subjects.Claim("ann"), Judge: func(*wire.DocketReading) (bool, string) { return true, "ann" }}
 	discharge := func(visit string) (*wire.DocketReading, error) {
-		return front.Revise(t.Context(), grant, query, wire.Marshal(&wire.SubjectChange{CutOff: visit}), c.Now, "a test")
+		return front.Revise(t.Context(), grant, service.Change{DocketQuery: query, Encoded: wire.Marshal(&wire.SubjectChange{CutOff: visit}), Dated: c.Now})
 	}
 	if reading, err := discharge("v1"); !errors.Is(err, service.ErrUnavailable) {
 		t.Fatalf("before the shim's word it gave %v, with error %v", reading, err)
