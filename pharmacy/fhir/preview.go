@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,7 +40,7 @@ func (d *door) preview(into *pharmacy.Preview, body []byte) error {
 	}
 	keys, resource := keys{hospital: into.Hospital, present: present}, cut(string(body))
 	if kind, _ := kindOf(resource); noticeKinds[kind].read != nil && d.vocabularies.Of(keys.hospital).HasProfile() {
-		notices, err := d.readNotices(keys.hospital, kind, "", resource)
+		notices, err := d.readNotices(keys, kind, "", resource)
 		if err == nil {
 			into.Notices = append([]pharmacy.Notice{}, notices...)
 		}
@@ -50,10 +51,8 @@ func (d *door) preview(into *pharmacy.Preview, body []byte) error {
 		if into.ID = w.OrderID; err != nil {
 			return err
 		}
-		if into.Withdrawal, into.Change = &w.Withdrawal, w.status; w.terms != nil {
-			w.status.Terms = w.terms
-		}
-		return once.CheckName("order_id", once.SendersID(w.OrderID))
+		into.Withdrawal, into.Change = &w.Withdrawal, cmp.Or(w.withTerms, w.status)
+		return cmp.Or(once.CheckName("order_id", once.SendersID(w.OrderID)), w.unclear)
 	}
 	request, err := decode(resource)
 	if err != nil {
