@@ -47,7 +47,7 @@ func (e *Engine) linkedNow(tenant string, claim planning.Claim) []planning.Claim
 // standingNow returns the one that the task would go by if it took its position now.
 func (t liveTask) standingNow() *wire.Subject {
 	e := t.engine
-	return e.subjects.StandingFor(t.tenantName(), programOf(e.rules, t.saved()).Plan(), e.rules)
+	return e.subjects.StandingFor(e.rules, t.tenantName(), programOf(e.rules, t.saved()).Plan())
 }
 
 // behindLinked is behind for the lanes that the task is not in.

@@ -10,6 +10,7 @@ import (
 
 // Rules are an application's.
 type Rules interface {
+	Sparer
 	// BySubject names the histories whose keys are subjects.
 	BySubject() []string
 }
@@ -21,8 +22,8 @@ func IsKeyOf(rules Rules, claim planning.Claim) bool {
 
 // StandingFor returns what a task with that plan goes by, or nil if that is nothing.
 // Only its own subject's cut-offs bear on a task, but it follows the links of each one that it claims.
-func (s *Store) StandingFor(tenant string, plan *planning.Plan, rules Rules) *wire.Subject {
-	standing := s.Standing(tenant, plan.Subject)
+func (s *Store) StandingFor(rules Rules, tenant string, plan *planning.Plan) *wire.Subject {
+	standing := s.bearingOn(rules, tenant, plan)
 	for i := range plan.Claims {
 		claim := &plan.Claims[i]
 		if !claim.History || claim.Key == plan.Subject || !IsKeyOf(rules, *claim) {
@@ -39,14 +40,11 @@ func (s *Store) StandingFor(tenant string, plan *planning.Plan, rules Rules) *wi
 }
 
 // LinkedClaims returns the same claim under each of its key's other ids, by the standing of a task about that subject.
-func LinkedClaims(rules Rules, standing *wire.Subject, subject string, claim planning.Claim) (claims []planning.Claim) {
+func LinkedClaims(rules Rules, standing *wire.Subject, subject string, claim planning.Claim) []planning.Claim {
 	if standing == nil || !IsKeyOf(rules, claim) {
 		return nil
 	}
-	for _, claim.Key = range linkedTo(standing, subject, claim.Key) {
-		claims = append(claims, claim)
-	}
-	return claims
+	return planning.UnderEach(linkedTo(standing, subject, claim.Key), claim)
 }
 
 func linkedTo(standing *wire.Subject, subject, key string) []string {
