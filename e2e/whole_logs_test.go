@@ -62,7 +62,8 @@ func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *te
 	must(t, os.Rename(filepath.Join(swapped, config.LogName("cabinet/east")), filepath.Join(swapped, config.LogName("cabinet/west"))))
 	must(t, os.Rename(filepath.Join(early, config.LogName("cabinet/east")), filepath.Join(swapped, config.LogName("cabinet/east"))))
 	unfence(false, "cabinet/west:unmarked", swapped)
-	unfence(true, "no longer fenced", whole)
+	unfence(false, "add --despite cabinet/east:unproven", whole)
+	c.says(c.deployment.Dir, true, "no longer fenced", "unfence", "a", "--why", "lost", "--logs", whole, lostLongAgo, "--despite=lost-at", "--despite=cabinet/east:unproven")
 	if resent := c.caller.place("a2", free).record(); resent.State != "dispensed" {
 		t.Errorf("a resend got %+v", resent)
 	}
@@ -86,7 +87,8 @@ func TestNoDoseLeavesTwiceThoughTheLogsAreStaleAndNothingCanShowIt(t *testing.T)
 	}
 	c.loseSiteAndRestore(place)
 	c.says(c.deployment.Dir, false, "is too early", "unfence", "a", "--why", "lost", "--logs", stale, lostLongAgo)
-	c.says(c.deployment.Dir, true, "waiting", "unfence", "a", "--why", "lost", "--logs", stale)
+	c.says(c.deployment.Dir, false, "--despite cabinet:unproven", "unfence", "a", "--why", "lost", "--logs", stale)
+	c.says(c.deployment.Dir, true, "waiting", "unfence", "a", "--why", "lost", "--logs", stale, "--despite=cabinet:unproven", "--despite=billing:unproven", "--despite=register:unproven")
 	c.awaitServing()
 	if resent := c.caller.place("a1", fast); resent.status != http.StatusUnprocessableEntity {
 		t.Errorf("the resend got %+v", resent)

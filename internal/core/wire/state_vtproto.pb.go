@@ -399,6 +399,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
+	if !this.Unwitnessed.EqualVT(that.Unwitnessed) {
+		return false
+	}
 	if this.PlainEventsThroughMs != that.PlainEventsThroughMs {
 		return false
 	}
@@ -1252,6 +1255,23 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 	if this.LostFact != that.LostFact {
 		return false
 	}
+	if len(this.LostCalls) != len(that.LostCalls) {
+		return false
+	}
+	for i, vx := range this.LostCalls {
+		vy := that.LostCalls[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Evidence{}
+			}
+			if q == nil {
+				q = &Evidence{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1854,6 +1874,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x76
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Unwitnessed != nil {
+		size, err := m.Unwitnessed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
@@ -4125,6 +4157,20 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostCalls) > 0 {
+		for iNdEx := len(m.LostCalls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostCalls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x73
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LostFact {
 		i--
 		if m.LostFact {
@@ -5795,6 +5841,10 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
+	if m.Unwitnessed != nil {
+		l = m.Unwitnessed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.PlainEventsThroughMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlainEventsThroughMs))
 	}
@@ -6534,6 +6584,12 @@ func (m *NameEntry) SizeVT() (n int) {
 	}
 	if m.LostFact {
 		n += 3
+	}
+	if len(m.LostCalls) > 0 {
+		for _, e := range m.LostCalls {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9235,6 +9291,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unwitnessed == nil {
+				m.Unwitnessed = &Point{}
+			}
+			if err := m.Unwitnessed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainEventsThroughMs", wireType)
@@ -14031,6 +14123,40 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LostFact = bool(v != 0)
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostCalls = append(m.LostCalls, &Evidence{})
+			if err := m.LostCalls[len(m.LostCalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19571,6 +19697,40 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LostFact = bool(v != 0)
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostCalls = append(m.LostCalls, &Evidence{})
+			if err := m.LostCalls[len(m.LostCalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
