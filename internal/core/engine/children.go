@@ -24,7 +24,7 @@ func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Sig
 			parents = append(parents, e.cancellable(tenant, id))
 		}
 		for _, parent := range parents {
-			if identity.StopsChildren(parent.Cancellation) && e.linked(tenant, program).Match(name, particularsOf(e.rules, parent)) != identity.NoMatch {
+			if identity.StopsChildren(parent.Cancellation) && e.subjects.Linked(tenant, program).Match(name, particularsOf(e.rules, parent)) != identity.NoMatch {
 				return parent.Cancellation
 			}
 		}

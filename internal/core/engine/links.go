@@ -6,7 +6,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/docket"
-	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
@@ -172,25 +171,6 @@ func (e *Engine) noteUnsettled(reading *wire.DocketReading, tenant, id string) {
 			reading.Busy = !subjects.SameLinks(t.standingNow(), t.Subject())
 		}
 	}
-}
-
-// A linkedRequest is meant by a cancellation that names any id of its subject.
-type linkedRequest struct {
-	Program
-	subjects *subjects.Store
-	tenant   string
-}
-
-func (e *Engine) linked(tenant string, program Program) identity.Request {
-	return linkedRequest{program, e.subjects, tenant}
-}
-
-func (r linkedRequest) Match(id string, particulars []string) identity.Match {
-	match := r.Program.Match(id, particulars)
-	for _, other := range r.subjects.Standing(r.tenant, r.Plan().Subject).GetLinked() {
-		match = max(match, r.MatchAs(other, id, particulars))
-	}
-	return match
 }
 
 // cancellationAtAdmission is given the one that has overtaken the request, if any.

@@ -35,7 +35,7 @@ func (e *Engine) contestFor(tenant, id string, task *wire.Task, rivals []*wire.S
 	var requests []identity.Request
 	for _, sending := range slices.Concat(rivals, []*wire.Sending{{Request: task.Request}}, task.Resends) {
 		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
-		requests = append(requests, e.linked(tenant, program))
+		requests = append(requests, e.subjects.Linked(tenant, program))
 	}
 	return identity.Contest{ID: id, Sendings: requests[len(rivals):], Rivals: requests[:len(rivals)]}
 }

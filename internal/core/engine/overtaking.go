@@ -39,9 +39,9 @@ func (e *Engine) fileTaskless(task *wire.Task) {
 func (e *Engine) meetEarlier(key taskKey, at ondisk.Stored, program Program) (*wire.Signature, Refusal) {
 	overtaking := e.overtakingAt(at)
 	switch {
-	case overtaking == nil, identity.Spares(overtaking.Cancellation, SendersID(key.id), e.linked(key.tenant, program)):
+	case overtaking == nil, identity.Spares(overtaking.Cancellation, SendersID(key.id), e.subjects.Linked(key.tenant, program)):
 		return e.cancellationOfParents(key.tenant, program), Accepted
-	case e.linked(key.tenant, program).Match(SendersID(key.id), overtaking.Particulars) == identity.NoMatch:
+	case e.subjects.Linked(key.tenant, program).Match(SendersID(key.id), overtaking.Particulars) == identity.NoMatch:
 		return nil, Taken // As it would be if the cancelled task had arrived.
 	}
 	return overtaking.Cancellation, Accepted
