@@ -97,5 +97,6 @@ func (c course) remove(at time.Time, inDoubt bool) {
 		removeFromCourse(c.Tally, at)
 		return
 	}
-	c.Tally.Doses, c.Tally.Doubted = max(0, c.Tally.Doses-1), c.Tally.Doubted+1
+	c.Tally.LatestMs, c.Tally.Dropped, c.Tally.DroppedMs = timesOf(c.Tally)
+	c.Tally.Doses = max(0, c.Tally.Doses-1)
 }

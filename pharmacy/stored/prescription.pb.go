@@ -713,14 +713,15 @@ func (x *Moment) GetHasNoZone() bool {
 type Course struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Doses int64                  `protobuf:"varint,1,opt,name=doses,proto3" json:"doses,omitempty"`
-	// When the latest few were admitted, in order.
+	// When the latest were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
+	// How many others there are, and a time that none of those is after.
+	Dropped   int64 `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedMs int64 `protobuf:"varint,21,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
 	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	// pharmacy/coursedoses.go explains these.
 	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
-	// How many doses have come off and left their times.
-	Doubted int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
 	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -771,6 +772,20 @@ func (x *Course) GetLatestMs() []int64 {
 	return nil
 }
 
+func (x *Course) GetDropped() int64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Course) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
 func (x *Course) GetAccepted() []string {
 	if x != nil {
 		return x.Accepted
@@ -783,13 +798,6 @@ func (x *Course) GetListed() []*Listed {
 		return x.Listed
 	}
 	return nil
-}
-
-func (x *Course) GetDoubted() int64 {
-	if x != nil {
-		return x.Doubted
-	}
-	return 0
 }
 
 func (x *Course) GetRemovals() []uint32 {
@@ -987,14 +995,16 @@ const file_prescription_proto_rawDesc = "" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
 	"\x02ns\x18\x02 \x01(\x12R\x02ns\x12\x1e\n" +
-	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\xb8\x01\n" +
+	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\xdd\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
-	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
+	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x18\n" +
+	"\adropped\x18\x14 \x01(\x03R\adropped\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x15 \x01(\x03R\tdroppedMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
-	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\x03R\adoubted\x12\x1b\n" +
-	"\bremovals\x18\x82\v \x03(\aR\bremovals\"\xfd\x01\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x1b\n" +
+	"\bremovals\x18\x82\v \x03(\aR\bremovalsJ\x04\b\x05\x10\x06\"\xfd\x01\n" +
 	"\x06Listed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +

@@ -654,10 +654,19 @@ func (m *Course) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Doubted != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubted))
+	if m.DroppedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedMs))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Dropped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dropped))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Listed) > 0 {
 		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
@@ -1070,8 +1079,11 @@ func (m *Course) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Doubted != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubted))
+	if m.Dropped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Dropped))
+	}
+	if m.DroppedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedMs))
 	}
 	if len(m.Removals) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Removals)*4)) + len(m.Removals)*4
@@ -2929,11 +2941,11 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
+		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
-			m.Doubted = 0
+			m.Dropped = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2943,7 +2955,26 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubted |= int64(b&0x7F) << shift
+				m.Dropped |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedMs", wireType)
+			}
+			m.DroppedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

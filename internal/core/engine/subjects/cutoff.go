@@ -96,9 +96,9 @@ type Sparer interface {
 	Spares(state string, of *wire.DocketReading, cutOff string) bool
 }
 
-// StandingFor is Standing with only the cut-offs that can bear on a task with that plan, since its record keeps them.
+// bearingOn is Standing with only the cut-offs that can bear on a task with that plan, since its record keeps them.
 // One that its dockets spare now can't bear on it later: new terms that a cut-off stops cancel the task.
-func (s *Store) StandingFor(rules Sparer, tenant string, plan *planning.Plan) *wire.Subject {
+func (s *Store) bearingOn(rules Sparer, tenant string, plan *planning.Plan) *wire.Subject {
 	standing := s.Standing(tenant, plan.Subject)
 	if len(standing.GetEarlier()) == 0 {
 		return standing
