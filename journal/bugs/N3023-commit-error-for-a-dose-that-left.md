@@ -6,6 +6,7 @@
 
 **Cause.** Only a refused cancellation was let through to the second ACK.
 
-**Fix.** A message of which a part is stored, and the rest refused for good, gets CA and then AE.
+**Fix.** A message of which a part is stored, and an order refused for good, gets its AE in place of any commit code.
+The first fix gave CA and then AE. The outsider caught that, since CA promises that every order is stored.
 
 **Test.** `TestALateCancellationDoesNotKeepItsMessageFromCA`.

@@ -95,6 +95,7 @@ func TestA200TakesAnEventOnlyIfItNamesIt(t *testing.T) {
 	for _, c := range []struct{ kind, location, body, want string }{
 		{"application/fhir+json", "", `{"resourceType":"MedicationDispense","id":"E1"}`, "taken"},
 		{"", own, "", "taken"},
+		{"text/html", own, "", "taken"},
 		{"", "MedicationDispense/E1", "", "taken"},
 		{"application/fhir+json", own, outcome + `information"}]}`, "taken"},
 		{"application/fhir+json", own, outcome + `error"}]}`, "refused"},

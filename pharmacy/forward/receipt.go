@@ -24,7 +24,7 @@ func checkReceipt(response *http.Response, body []byte, id string) error {
 	if resource.ResourceType == "MedicationDispense" && resource.ID == id {
 		return nil
 	}
-	if strings.Contains(response.Header.Get("Content-Type"), "html") { // A cache may give a page the location that was asked for.
+	if len(body) > 0 && strings.Contains(response.Header.Get("Content-Type"), "html") { // A cache may give a page the location that was asked for.
 		return errors.New("the receiver answered with a web page")
 	}
 	if response.StatusCode != http.StatusOK && len(body) == 0 {

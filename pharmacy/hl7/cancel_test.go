@@ -147,7 +147,7 @@ func TestEachCodeThatWithdrawsAnOrderStopsIt(t *testing.T) {
 func TestALateCancellationDoesNotKeepItsMessageFromCA(t *testing.T) {
 	for text, want := range map[string]string{
 		message("d1") + "ORC|DC|late":          "CA / AE late:too_late",
-		message("d1", "taken"):                 "CA / AE o2:taken",
+		message("d1", "taken"):                 "AE o2:taken",
 		message("unavailable") + "ORC|DC|late": "AR o1:unavailable late:too_late",
 	} {
 		if got := newFixture(t).exchange(t, edit(text, "MODE", "AL|AL")); got != want {

@@ -151,7 +151,10 @@ func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byt
 	} else {
 		x.admit(ctx, waits{later: outcomeWait})
 	}
-	switch admitted := x.admitted() || wants(onOutcome, false) && x.isPartlyStored(); {
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.isPartlyStored() && !x.hasRefusedOrder(); {
+	case !admitted && x.isPartlyStored():
+		x.await(ctx, outcomeWait)
+		return x.acknowledge(outcomeCodes)
 	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
@@ -294,7 +297,7 @@ func (x *exchange) admitted() bool {
 }
 
 // isPartlyStored reports whether some of the message is stored, and the rest is refused for good.
-// Only a CA is then true of it, and its second ACK tells of the rest.
+// A CE is then false of it. So is a CA, which says that every order is stored, unless only cancellations are refused.
 func (x *exchange) isPartlyStored() bool {
 	stored := false
 	for _, o := range x.orders {
@@ -306,6 +309,10 @@ func (x *exchange) isPartlyStored() bool {
 		}
 	}
 	return stored
+}
+
+func (x *exchange) hasRefusedOrder() bool {
+	return slices.ContainsFunc(x.orders, func(o *order) bool { return o.problem != nil && !o.problem.admitted && !o.cancels })
 }
 
 // troubled returns the orders that have not dispensed. A refusal of the whole
