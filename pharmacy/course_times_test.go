@@ -46,6 +46,23 @@ func TestACourseKnowsWhetherADoseIsNear(t *testing.T) {
 	}
 }
 
+func TestALateDoseHidesNoneThatACourseHasDropped(t *testing.T) {
+	c, now := courseWith(&stored.Course{}), time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)
+	timeOf := func(dose int) time.Time { return now.Add(time.Duration(dose-keptDoses) * 5 * time.Minute) }
+	for dose := range keptDoses + 1 {
+		c.add(timeOf(dose))
+	}
+	c.add(now.Add(-48 * time.Hour))
+	removeFromCourse(c.Tally, timeOf(keptDoses))
+	c.add(timeOf(keptDoses)) // This drops the late one, after the first.
+	for dose := 1; dose <= keptDoses; dose++ {
+		removeFromCourse(c.Tally, timeOf(dose))
+	}
+	if len(c.dosesNear(now, 6*time.Hour)) == 0 {
+		t.Errorf("the first dose is not near in %v", c.Tally)
+	}
+}
+
 func TestTheOldestTimeOfAFormat13CourseStandsForItsDroppedDoses(t *testing.T) {
 	c := courseWith(&stored.Course{Doses: 3, LatestMs: []int64{5000, 9000}})
 	removeFromCourse(c.Tally, time.UnixMilli(9000))

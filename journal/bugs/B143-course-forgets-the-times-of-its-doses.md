@@ -8,4 +8,4 @@ An independent test of a0470668 found it, on real processes.
 
 **Fix.** A course counts its dropped doses, and keeps a time that none of them is after. It also keeps 64 times, so that bound matters only once all of those have come off. It then errs towards `too_soon`, which a pharmacist can override. That costs up to 360 more bytes for each prescription.
 
-**Test.** `TestACourseKnowsWhetherADoseIsNear`.
+**Test.** `TestACourseKnowsWhetherADoseIsNear` and `TestALateDoseHidesNoneThatACourseHasDropped`.
