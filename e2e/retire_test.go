@@ -82,6 +82,11 @@ func TestARetiredCellsExportTrailAndActsAreStillReadButNotByARevokedToken(t *tes
 	nurse.place("a1", order)
 	nurse.send("a1", http.MethodGet, "/v1/hospitals/"+order.Hospital+"/patients/ann/doses", nil)
 	c.caller.place("a1", newOrder("o2", "bob", "d0005", 1))
+	onlyAdmin := filepath.Join(t.TempDir(), "token")
+	must(t, os.WriteFile(onlyAdmin, []byte(c.issue(laptop, "on-call", "admin")), 0o600))
+	if refusal := c.says(laptop, false, "the role reading", "retire", "a", "--token-file", onlyAdmin); strings.Contains(refusal, "serves") {
+		t.Errorf("it moved a hospital before it refused: %s", refusal)
+	}
 	eventually(t, func() error {
 		if output, err := exec.Command(c.binary(), "retire", laptop, "a").CombinedOutput(); err != nil {
 			return fmt.Errorf("%s%w", output, err)

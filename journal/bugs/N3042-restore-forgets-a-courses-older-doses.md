@@ -8,6 +8,6 @@
 
 **Fix** `Recovery.Outlasts` names the calls that still count. Their forgotten tasks are replayed if the logs have all their calls, so that they make none. Otherwise `unfence` refuses, with the sign `outlasting`.
 
-**Left** Nothing shows that the cabinet's log begins after a course did, so the runbook says how far back to go. A hospital that left the cell and came back, in a lost time of over a retention, is not recounted.
+**Left** Nothing shows that the cabinet's log begins after a course did, so the runbook says how far back to go. See also [N3240](N3240-gaps-in-the-recount-of-old-doses.md).
 
 **Test** `TestACoursesDoseFromBeforeTheRetentionCountsOnceWhicheverBackupIsRestored` and `TestACoursesOldDoseIsNeitherBilledAgainNorForgottenIfItsBillWasRotatedAway`.

@@ -27,13 +27,17 @@ while they keep working. One of those cells inherits the ids that have yet to be
 It then takes the cell out of DIR/{name}.toml, whose comments are written afresh.
 
 Every cell must be up. If it is interrupted, run it again. The cell's export, trail and
-acts are saved in DIR/retired/CELL, where those three commands go on reading them.`,
+acts are saved in DIR/retired/CELL, where those three commands go on reading them.
+So the token needs the role reading too.`,
 		Example: `  {name} retire run b`,
 		Args:    cobra.ExactArgs(2),
 	}
 	p.operateAtLength(cmd, func(ctx context.Context, d *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		name, out := cmd.Flags().Arg(1), log.New(cmd.OutOrStdout(), "", 0)
 		if _, retired := d.Heirs()[name]; !retired {
+			if err := (operator.Remains{Deployment: d, Cell: name}).CheckAccess(ctx, replicas, patience); err != nil {
+				return err
+			}
 			heir, err := p.emptyCell(ctx, mover.Remote{Deployment: d, Client: replicas, Patience: patience}, name, out)
 			if err != nil {
 				return err

@@ -45,6 +45,20 @@ func (r Remains) Dir() string { return filepath.Join(r.Deployment.Dir, "retired"
 // The files of a cell's remains. slotsFile has one line, which is an export's page with no records.
 const exportFile, slotsFile, trailFile, actsFile = "export.jsonl", "slots.json", "trail.jsonl", "acts.jsonl"
 
+// CheckAccess fails if the token may not read the export. It is for before any tenant is moved.
+func (r Remains) CheckAccess(ctx context.Context, replicas *onceclient.Client, patience time.Duration) error {
+	cell, err := r.Deployment.Cell(r.Cell)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := replicas.Export(ctx, cell.Replicas[0].URL(), 0); err != nil {
+		return fmt.Errorf("the export of cell %s must be saved, which takes the role reading beside admin: %w", r.Cell, err)
+	}
+	return nil
+}
+
 // Save reads them from the cell, and returns once they are on the disk.
 func (r Remains) Save(ctx context.Context, replicas *onceclient.Client, patience time.Duration) error {
 	cell, err := r.Deployment.Cell(r.Cell)

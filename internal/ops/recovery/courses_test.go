@@ -205,3 +205,50 @@ func TestALostDoseCountsTowardItsCourseThoughTheCabinetIsNeverToldAPrescription(
 		w.giveDose("third", et.Free, map[bool]string{false: "rejected course_complete", true: "dispensed"}[isTold])
 	}
 }
+
+func TestACoursesOldDoseCountsThoughItsLookupWasRepeated(t *testing.T) {
+	w := newWard(t)
+	start, backup := w.Now, w.Backup()
+	w.prescribe(start, 1)
+	w.giveDose("old", et.Priced, "dispensed")
+	w.logs["formulary"] = append(w.logs["formulary"], strings.NewReplacer("formulary:1", "formulary:2", "formulary0", "again").Replace(w.logs["formulary"][0]))
+	w.Tick(et.Retention + time.Hour)
+	w.restore(backup)
+	w.unfence()
+	w.prescribe(start, 1)
+	w.giveDose("next", et.Priced, "rejected course_complete")
+}
+
+func TestACoursesOldDoseWhoseIDWasUsedAgainIsNotPassedOverInSilence(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.prescribe(w.Now, 1)
+	w.giveDose("reused", et.Priced, "dispensed")
+	w.Tick(et.Retention + time.Hour)
+	w.Tick(time.Hour)
+	w.dispense("reused", "bob", et.Priced)
+	w.restore(backup)
+	w.wantSign("a:1:h1:reused:cabinet:1", all())
+	w.unfence(despite("a:1:h1:reused:cabinet:1"))
+	w.wantCounted("bob", 1, 0)
+}
+
+func TestACoursesOldDoseInAnotherCellCountsIfItCameAfterTheBackup(t *testing.T) {
+	w := newWard(t)
+	start := w.Now
+	w.prescribe(start, 1)
+	backup := w.Backup()
+	backup.RestoreAsBackup()
+	w.Tick(time.Hour)
+	w.giveDose("abroad", et.Priced, "dispensed")
+	for _, lines := range w.logs {
+		lines[0] = strings.Replace(lines[0], `"a:1:`, `"b:1:`, 1)
+	}
+	w.Tick(et.Retention + time.Hour)
+	lost := w.Now.Sub(backup.Now)
+	w.Cell = backup
+	w.Tick(lost)
+	w.unfence()
+	w.prescribe(start, 1)
+	w.giveDose("next", et.Priced, "rejected course_complete")
+}

@@ -94,7 +94,7 @@ func (s *search) findLives(logs []surveyedLog) error {
 			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
 			}
-			if act := s.withoutLead(lines[acted]); s.mayBeRotatedAway(task, &act) {
+			if act := s.withoutLead(lines[acted]); s.mayBeRotatedAway(task, &act) && !s.outlasting[task] {
 				s.checkReach(lines, act)
 			}
 			cell, position := callid.Origin(lines[acted].Call)

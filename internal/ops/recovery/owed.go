@@ -95,28 +95,17 @@ func (s *search) checkSeams(lines []outside.Action, acted outside.Action) {
 	}
 }
 
-// hasForgotten reports whether nothing that the cell has of the tenant can have counted the task which acted at that position.
-func (s *search) hasForgotten(tenant, cell string, position uint64) bool {
-	if cell != s.Cell {
-		return s.orphaned[tenant]
-	}
-	return position > s.cell.FencedAt && (!s.hasLeft[tenant] || s.orphaned[tenant])
-}
-
 // checkOld looks for a call that would never be made, since its task is forgotten and too old to be replayed.
-// One that outlasts its record is replayed after all, if the logs have all its calls, so that it makes none.
 func (s *search) checkOld() error {
 	for _, task := range slices.Sorted(maps.Keys(s.old)) {
 		lives, err := s.livesOf(task)
 		if err != nil {
 			return err
 		}
+		s.checkOutlasting(task, lives)
 		lines := lives[len(lives)-1]
 		if s.isCovered(&lines[len(lines)-1]) || s.unfinished[task] || s.onWord[task] {
 			continue
-		}
-		if s.outlasting[task] {
-			s.outlasting[task] = s.wantIfWhole(task, lines)
 		}
 		for _, label := range s.logsOwed(lines) {
 			// Logs are rotated at different times, so one that begins later says nothing of the call.
@@ -126,22 +115,6 @@ func (s *search) checkOld() error {
 		}
 	}
 	return nil
-}
-
-func (s *search) wantIfWhole(task uint64, lines []outside.Action) bool {
-	isWhole := true
-	for _, spec := range s.appOf(lines).Rules.Calls() {
-		isNeeded := slices.ContainsFunc(lines, func(line outside.Action) bool { return s.callBefore(line.Call) == spec.Name })
-		if isNeeded && !hasCall(lines, spec.Name) || !spec.Harmless && s.mayOwe(lines, spec) {
-			isWhole = false
-		}
-	}
-	if !isWhole {
-		s.suspectOnce("outlasting", "%.300s is older than retention and still counts, but the logs lack some calls of its %s: give every system's log as far back", lines[len(lines)-1].Call, s.App.Words.Task)
-		return false
-	}
-	s.wanted[task] = true
-	return true
 }
 
 // suspectOnce is for a sign that many tasks would give.

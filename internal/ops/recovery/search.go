@@ -49,8 +49,8 @@ type search struct {
 	owned map[string]bool
 	// hasLeft says which of them have ever moved away from it.
 	hasLeft map[string]bool
-	// orphaned says which it has taken over with nothing.
-	orphaned map[string]bool
+	// tenancies has what it knows of each.
+	tenancies map[string]*wire.Tenancy
 	// highest is the highest position, or admission number, in the id of one of its calls.
 	highest uint64
 	// acted has the positions that it has forgotten and whose tasks acted, whoever has their tenants now.
@@ -63,8 +63,8 @@ type search struct {
 	// old has the forgotten tasks that acted before the logs are said to be whole. The position of
 	// one that has been in a move does not show whether it is forgotten, so each of those is here.
 	old map[uint64]bool
-	// outlasting has those of old that are surely forgotten, and still count toward something: see checkOld.
-	outlasting map[uint64]bool
+	// outlastingActs has the hashes of their forgotten calls that still count toward something, and outlasting the tasks that are replayed for that.
+	outlastingActs, outlasting map[uint64]bool
 	// forgottenActs has the hashes of the calls by which tasks are in wanted, if the cell lacks their replies.
 	// Of those in brought it has only a copy of another cell's record.
 	forgottenActs, brought map[uint64]bool
@@ -116,8 +116,8 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 	}
 	s := &search{
 		Replay: r, scope: covered, unread: map[string]bool{}, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
-		owned: map[string]bool{}, hasLeft: map[string]bool{}, orphaned: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
-		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{}, outlasting: map[uint64]bool{},
+		owned: map[string]bool{}, hasLeft: map[string]bool{}, tenancies: map[string]*wire.Tenancy{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
+		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{}, outlasting: map[uint64]bool{}, outlastingActs: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
 		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64][]*wire.Evidence{},
@@ -419,7 +419,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string][]strin
 	}
 	for i, standing := range standings {
 		tenant := unasked[i]
-		s.owned[tenant], s.orphaned[tenant] = s.isOwn(standing.Tenant), standing.Tenant.Orphaned
+		s.owned[tenant], s.tenancies[tenant] = s.isOwn(standing.Tenant), standing.Tenant
 		s.hasLeft[tenant] = slices.ContainsFunc(standing.Tenant.Home.Departures, func(left *wire.Departure) bool { return left.Cell == s.Cell })
 	}
 	return nil
@@ -509,11 +509,10 @@ func (s *search) findWanted(in *wire.Instance, surveyed surveyedLog) error {
 			s.noteOverridden(action.Call)
 			if !known {
 				s.checkTimed(label, action)
+				s.noteOutlasting(action)
 			}
 			if s.isCovered(action) || s.unfinished[task] {
 				s.wanted[task], s.forgottenActs[hash] = true, !known
-			} else if outlasts := s.App.Recovery.Outlasts; outlasts != nil && !known && s.hasForgotten(tenant, cell, position) && outlasts(callid.Name(action.Call), action.Request) {
-				s.old[task], s.outlasting[task] = true, true
 			} else if s.App.Recovery.Owes != nil && (cell != s.Cell || position > s.cell.FencedAt || s.hasLeft[tenant]) {
 				s.old[task] = true
 			}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // This file holds a call's table against the types that the application declares. Some of those read or write
@@ -83,6 +84,16 @@ func sampleOf(fields []app.Field) map[string]any {
 		}
 	}
 	return sample
+}
+
+// Fields names all that a system's requests can have.
+func Fields(application *app.Definition, system string) (names []string) {
+	for index, spec := range application.Rules.Calls() {
+		if callid.System(spec.Name) == system {
+			names = append(names, namesOf(application.Shape(index).Request)...)
+		}
+	}
+	return names
 }
 
 // whatARestoreLacks warns unless the vendor is sent the call's id, and each field without which its task is rebuilt otherwise.
