@@ -69,7 +69,7 @@ type Instance struct {
 	waiters, parkable btree.Set[uint64]
 	// These have the facts that wait until TakesNoFact is true, to be parked, and until it is false, to call. It can turn at any command.
 	parkableFacts, heldFacts btree.Set[uint64]
-	heldBack          credit.Queue
+	heldBack                 credit.Queue
 	// Listing is what the directory says of it, and Index its place there.
 	Listing *wire.Instance
 	Index   int
