@@ -85,14 +85,16 @@ type Prescription struct {
 	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
 	// Whether a discharge had stopped it when its terms last came.
 	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
+	// It began before a restore, and has been in force since. See pharmacy/strays.go.
+	SpansRestore bool `protobuf:"varint,1840,opt,name=spans_restore,json=spansRestore,proto3" json:"spans_restore,omitempty"`
 	// As_sent has the latest terms, if terms had to be worked out from them. Basis has those whose start they keep, if they give none.
 	AsSent *Terms `protobuf:"bytes,573,opt,name=as_sent,json=asSent,proto3" json:"as_sent,omitempty"`
 	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
 	// When a stop takes effect that was sent for later, or zero.
 	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
-	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
+	// Those who have sent its terms, the earliest first. The JSON door and format 13 keep none, and any namespace then fits.
 	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
-	// Until it has terms, the statuses whose messages said whose they are.
+	// The statuses that came before its terms and said whose they are, but for those that the terms have taken or ruled out.
 	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
 	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
 	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
@@ -170,6 +172,13 @@ func (x *Prescription) GetFirstStartNs() int64 {
 func (x *Prescription) GetDischarged() bool {
 	if x != nil {
 		return x.Discharged
+	}
+	return false
+}
+
+func (x *Prescription) GetSpansRestore() bool {
+	if x != nil {
+		return x.SpansRestore
 	}
 	return false
 }
@@ -308,9 +317,11 @@ func (x *Wording) GetRestates() *Terms {
 
 // Mention is what one message has said of whose prescription it means.
 type Mention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Particulars   []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
-	Status        *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Particulars []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Status      *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// It came with the prescription's first terms.
+	IsFirst       bool `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +368,13 @@ func (x *Mention) GetStatus() *Status {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *Mention) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
 }
 
 // pharmacy.Terms explains these.
@@ -695,14 +713,15 @@ func (x *Moment) GetHasNoZone() bool {
 type Course struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Doses int64                  `protobuf:"varint,1,opt,name=doses,proto3" json:"doses,omitempty"`
-	// When the latest few were admitted, in order.
+	// When the latest were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
+	// How many others there are, and a time that none of those is after.
+	Dropped   int64 `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedMs int64 `protobuf:"varint,21,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
 	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	// pharmacy/coursedoses.go explains these.
 	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
-	// How many doses have come off and left their times.
-	Doubted int64 `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
 	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -753,6 +772,20 @@ func (x *Course) GetLatestMs() []int64 {
 	return nil
 }
 
+func (x *Course) GetDropped() int64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Course) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
 func (x *Course) GetAccepted() []string {
 	if x != nil {
 		return x.Accepted
@@ -765,13 +798,6 @@ func (x *Course) GetListed() []*Listed {
 		return x.Listed
 	}
 	return nil
-}
-
-func (x *Course) GetDoubted() int64 {
-	if x != nil {
-		return x.Doubted
-	}
-	return 0
 }
 
 func (x *Course) GetRemovals() []uint32 {
@@ -906,7 +932,7 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\xeb\x04\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\x91\x05\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -915,7 +941,8 @@ const file_prescription_proto_rawDesc = "" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12)\n" +
+	"discharged\x12$\n" +
+	"\rspans_restore\x18\xb0\x0e \x01(\bR\fspansRestore\x12)\n" +
 	"\aas_sent\x18\xbd\x04 \x01(\v2\x0f.pharmacy.TermsR\x06asSent\x12&\n" +
 	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x12\x1f\n" +
 	"\vstops_at_ns\x18\xbf\x04 \x01(\x03R\tstopsAtNs\x12,\n" +
@@ -931,10 +958,11 @@ const file_prescription_proto_rawDesc = "" +
 	"\vkeeps_visit\x18\x02 \x01(\bR\n" +
 	"keepsVisit\x12&\n" +
 	"\x0ftakes_effect_ns\x18\x03 \x01(\x03R\rtakesEffectNs\x12+\n" +
-	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"U\n" +
+	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"p\n" +
 	"\aMention\x12 \n" +
 	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
-	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\x9d\x03\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\"\x9d\x03\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -967,14 +995,16 @@ const file_prescription_proto_rawDesc = "" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
 	"\x02ns\x18\x02 \x01(\x12R\x02ns\x12\x1e\n" +
-	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\xb8\x01\n" +
+	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\xdd\x01\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
-	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
+	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x18\n" +
+	"\adropped\x18\x14 \x01(\x03R\adropped\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x15 \x01(\x03R\tdroppedMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
-	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\x03R\adoubted\x12\x1b\n" +
-	"\bremovals\x18\x82\v \x03(\aR\bremovals\"\xfd\x01\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x1b\n" +
+	"\bremovals\x18\x82\v \x03(\aR\bremovalsJ\x04\b\x05\x10\x06\"\xfd\x01\n" +
 	"\x06Listed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +

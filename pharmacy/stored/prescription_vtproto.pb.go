@@ -45,6 +45,18 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpansRestore {
+		i--
+		if m.SpansRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MustResume {
 		i--
 		if m.MustResume {
@@ -294,6 +306,16 @@ func (m *Mention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFirst {
+		i--
+		if m.IsFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Status != nil {
 		size, err := m.Status.MarshalToSizedBufferVT(dAtA[:i])
@@ -632,10 +654,19 @@ func (m *Course) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Doubted != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubted))
+	if m.DroppedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedMs))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Dropped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dropped))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Listed) > 0 {
 		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
@@ -848,6 +879,9 @@ func (m *Prescription) SizeVT() (n int) {
 	if m.MustResume {
 		n += 3
 	}
+	if m.SpansRestore {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -890,6 +924,9 @@ func (m *Mention) SizeVT() (n int) {
 	if m.Status != nil {
 		l = m.Status.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFirst {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1042,8 +1079,11 @@ func (m *Course) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Doubted != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubted))
+	if m.Dropped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Dropped))
+	}
+	if m.DroppedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedMs))
 	}
 	if len(m.Removals) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Removals)*4)) + len(m.Removals)*4
@@ -1562,6 +1602,26 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MustResume = bool(v != 0)
+		case 1840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpansRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpansRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1830,6 +1890,26 @@ func (m *Mention) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2861,11 +2941,11 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
+		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
-			m.Doubted = 0
+			m.Dropped = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2875,7 +2955,26 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubted |= int64(b&0x7F) << shift
+				m.Dropped |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedMs", wireType)
+			}
+			m.DroppedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -317,7 +317,9 @@ type EngineState struct {
 	Lineage *Lineage `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Each is there only while it halts the cell.
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See rollcall.Roll. It has only an index and a time.
+	Unwitnessed *Point `protobuf:"bytes,1840,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	Fence       *Fence `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
 	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Set while some tenants wait for action logs. Their lost time began at that fence, and that run is replaying it.
@@ -669,6 +671,13 @@ func (x *EngineState) GetLineage() *Lineage {
 func (x *EngineState) GetRollCall() *RollCall {
 	if x != nil {
 		return x.RollCall
+	}
+	return nil
+}
+
+func (x *EngineState) GetUnwitnessed() *Point {
+	if x != nil {
+		return x.Unwitnessed
 	}
 	return nil
 }
@@ -2670,6 +2679,8 @@ type NameEntry struct {
 	Revised *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
 	// A replay has seen a call of a fact with this id, which the cell had forgotten.
 	LostFact bool `protobuf:"varint,1412,opt,name=lost_fact,json=lostFact,proto3" json:"lost_fact,omitempty"`
+	// Its calls that the logs have, with their requests.
+	LostCalls []*Evidence `protobuf:"bytes,1840,rep,name=lost_calls,json=lostCalls,proto3" json:"lost_calls,omitempty"`
 	// The latest cancellations of ids that were known by the name, and that came too late for their own tasks.
 	Late []*Late `protobuf:"bytes,600,rep,name=late,proto3" json:"late,omitempty"`
 	// The latest ids whose messages had the name as another number. See engine/identity.
@@ -2748,6 +2759,13 @@ func (x *NameEntry) GetLostFact() bool {
 		return x.LostFact
 	}
 	return false
+}
+
+func (x *NameEntry) GetLostCalls() []*Evidence {
+	if x != nil {
+		return x.LostCalls
+	}
+	return nil
 }
 
 func (x *NameEntry) GetLate() []*Late {
@@ -4294,7 +4312,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x82\x15\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xb5\x15\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4343,7 +4361,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05trail\x18Z \x01(\v2\x13.unidose.TrailStateR\x05trail\x12\x14\n" +
 	"\x05halts\x18\v \x03(\tR\x05halts\x12*\n" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
-	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
+	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x121\n" +
+	"\vunwitnessed\x18\xb0\x0e \x01(\v2\x0e.unidose.PointR\vunwitnessed\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
 	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
@@ -4572,7 +4591,7 @@ const file_state_proto_rawDesc = "" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12+\n" +
 	"\asubject\x18\xba\x04 \x01(\v2\x10.unidose.SubjectR\asubject\x12\x17\n" +
 	"\x06raised\x18\xbb\x04 \x03(\tR\x06raised\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\x9f\x02\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xd2\x02\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
@@ -4580,7 +4599,9 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
 	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevised\x12\x1c\n" +
-	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x12\"\n" +
+	"\tlost_fact\x18\x84\v \x01(\bR\blostFact\x121\n" +
+	"\n" +
+	"lost_calls\x18\xb0\x0e \x03(\v2\x11.unidose.EvidenceR\tlostCalls\x12\"\n" +
 	"\x04late\x18\xd8\x04 \x03(\v2\r.unidose.LateR\x04late\x12\x15\n" +
 	"\x05twins\x18\xd9\x04 \x03(\tR\x05twinsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"p\n" +
 	"\x04Late\x12\x0e\n" +
@@ -4799,22 +4820,24 @@ var file_state_proto_goTypes = []any{
 	(*TrailState)(nil),     // 43: unidose.TrailState
 	(*Lineage)(nil),        // 44: unidose.Lineage
 	(*RollCall)(nil),       // 45: unidose.RollCall
-	(*Fence)(nil),          // 46: unidose.Fence
-	(*Replay)(nil),         // 47: unidose.Replay
-	(*Waiting)(nil),        // 48: unidose.Waiting
-	(*Callers)(nil),        // 49: unidose.Callers
-	(*TenantSet)(nil),      // 50: unidose.TenantSet
-	(*Seating)(nil),        // 51: unidose.Seating
-	(*Unmoved)(nil),        // 52: unidose.Unmoved
-	(*Incident)(nil),       // 53: unidose.Incident
-	(*HoldCalls)(nil),      // 54: unidose.HoldCalls
-	(*Abilities)(nil),      // 55: unidose.Abilities
-	(*Resolve)(nil),        // 56: unidose.Resolve
-	(*Signature)(nil),      // 57: unidose.Signature
-	(*Subject)(nil),        // 58: unidose.Subject
-	(*Seat)(nil),           // 59: unidose.Seat
-	(*DocketName)(nil),     // 60: unidose.DocketName
-	(*Consent)(nil),        // 61: unidose.Consent
+	(*Point)(nil),          // 46: unidose.Point
+	(*Fence)(nil),          // 47: unidose.Fence
+	(*Replay)(nil),         // 48: unidose.Replay
+	(*Waiting)(nil),        // 49: unidose.Waiting
+	(*Callers)(nil),        // 50: unidose.Callers
+	(*TenantSet)(nil),      // 51: unidose.TenantSet
+	(*Seating)(nil),        // 52: unidose.Seating
+	(*Unmoved)(nil),        // 53: unidose.Unmoved
+	(*Incident)(nil),       // 54: unidose.Incident
+	(*HoldCalls)(nil),      // 55: unidose.HoldCalls
+	(*Abilities)(nil),      // 56: unidose.Abilities
+	(*Resolve)(nil),        // 57: unidose.Resolve
+	(*Signature)(nil),      // 58: unidose.Signature
+	(*Subject)(nil),        // 59: unidose.Subject
+	(*Seat)(nil),           // 60: unidose.Seat
+	(*DocketName)(nil),     // 61: unidose.DocketName
+	(*Evidence)(nil),       // 62: unidose.Evidence
+	(*Consent)(nil),        // 63: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	33, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
@@ -4834,60 +4857,62 @@ var file_state_proto_depIdxs = []int32{
 	43, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
 	44, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
 	45, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	46, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
-	47, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
-	48, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
-	46, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
-	47, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
-	49, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
-	50, // 23: unidose.EngineState.left_out:type_name -> unidose.TenantSet
-	51, // 24: unidose.EngineState.seating:type_name -> unidose.Seating
-	52, // 25: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	53, // 26: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 27: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 28: unidose.EngineState.ends:type_name -> unidose.Ends
-	54, // 29: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 30: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	55, // 31: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 32: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 33: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 34: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 35: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 36: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	25, // 37: unidose.Task.calls:type_name -> unidose.Call
-	56, // 38: unidose.Task.resolutions:type_name -> unidose.Resolve
-	24, // 39: unidose.Task.settled:type_name -> unidose.Settled
-	31, // 40: unidose.Task.placed_round:type_name -> unidose.Round
-	31, // 41: unidose.Task.unplaced_round:type_name -> unidose.Round
-	21, // 42: unidose.Task.waits:type_name -> unidose.Wait
-	20, // 43: unidose.Task.resends:type_name -> unidose.Sending
-	57, // 44: unidose.Task.cancellation:type_name -> unidose.Signature
-	19, // 45: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 46: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	58, // 47: unidose.Task.subject:type_name -> unidose.Subject
-	59, // 48: unidose.Task.ran_at:type_name -> unidose.Seat
-	20, // 49: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	60, // 50: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	18, // 51: unidose.NameEntry.late:type_name -> unidose.Late
-	57, // 52: unidose.Late.cancellation:type_name -> unidose.Signature
-	57, // 53: unidose.Overriding.signature:type_name -> unidose.Signature
-	61, // 54: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 55: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	23, // 56: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 57: unidose.Call.stage:type_name -> unidose.Call.Stage
-	26, // 58: unidose.Call.binding:type_name -> unidose.Binding
-	27, // 59: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 60: unidose.Binding.recipient:type_name -> unidose.Recipient
-	30, // 61: unidose.LogHead.marker:type_name -> unidose.Marker
-	30, // 62: unidose.LogHead.inherited:type_name -> unidose.Marker
-	30, // 63: unidose.LogHead.left:type_name -> unidose.Marker
-	28, // 64: unidose.LogFrame.head:type_name -> unidose.LogHead
-	32, // 65: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	46, // 17: unidose.EngineState.unwitnessed:type_name -> unidose.Point
+	47, // 18: unidose.EngineState.fence:type_name -> unidose.Fence
+	48, // 19: unidose.EngineState.replay:type_name -> unidose.Replay
+	49, // 20: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	47, // 21: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	48, // 22: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	50, // 23: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	51, // 24: unidose.EngineState.left_out:type_name -> unidose.TenantSet
+	52, // 25: unidose.EngineState.seating:type_name -> unidose.Seating
+	53, // 26: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	54, // 27: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 28: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 29: unidose.EngineState.ends:type_name -> unidose.Ends
+	55, // 30: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 31: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	56, // 32: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 33: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 34: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 35: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 36: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 37: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	25, // 38: unidose.Task.calls:type_name -> unidose.Call
+	57, // 39: unidose.Task.resolutions:type_name -> unidose.Resolve
+	24, // 40: unidose.Task.settled:type_name -> unidose.Settled
+	31, // 41: unidose.Task.placed_round:type_name -> unidose.Round
+	31, // 42: unidose.Task.unplaced_round:type_name -> unidose.Round
+	21, // 43: unidose.Task.waits:type_name -> unidose.Wait
+	20, // 44: unidose.Task.resends:type_name -> unidose.Sending
+	58, // 45: unidose.Task.cancellation:type_name -> unidose.Signature
+	19, // 46: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 47: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	59, // 48: unidose.Task.subject:type_name -> unidose.Subject
+	60, // 49: unidose.Task.ran_at:type_name -> unidose.Seat
+	20, // 50: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	61, // 51: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	62, // 52: unidose.NameEntry.lost_calls:type_name -> unidose.Evidence
+	18, // 53: unidose.NameEntry.late:type_name -> unidose.Late
+	58, // 54: unidose.Late.cancellation:type_name -> unidose.Signature
+	58, // 55: unidose.Overriding.signature:type_name -> unidose.Signature
+	63, // 56: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 57: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	23, // 58: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 59: unidose.Call.stage:type_name -> unidose.Call.Stage
+	26, // 60: unidose.Call.binding:type_name -> unidose.Binding
+	27, // 61: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 62: unidose.Binding.recipient:type_name -> unidose.Recipient
+	30, // 63: unidose.LogHead.marker:type_name -> unidose.Marker
+	30, // 64: unidose.LogHead.inherited:type_name -> unidose.Marker
+	30, // 65: unidose.LogHead.left:type_name -> unidose.Marker
+	28, // 66: unidose.LogFrame.head:type_name -> unidose.LogHead
+	32, // 67: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

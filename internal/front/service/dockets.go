@@ -116,6 +116,9 @@ func (s Service) showChanged(ctx context.Context, grant access.Grant, q DocketQu
 			return nil, err
 		}
 	}
+	if err := s.awaitRedelivery(ctx, grant, q.Tenant, reading.Redelivered); err != nil {
+		return nil, unlessUnauthorized(err)
+	}
 	return s.awaitStop(ctx, grant, q, reading, deadline), nil
 }
 

@@ -49,6 +49,8 @@ type search struct {
 	owned map[string]bool
 	// hasLeft says which of them have ever moved away from it.
 	hasLeft map[string]bool
+	// tenancies has what it knows of each.
+	tenancies map[string]*wire.Tenancy
 	// highest is the highest position, or admission number, in the id of one of its calls.
 	highest uint64
 	// acted has the positions that it has forgotten and whose tasks acted, whoever has their tenants now.
@@ -61,13 +63,15 @@ type search struct {
 	// old has the forgotten tasks that acted before the logs are said to be whole. The position of
 	// one that has been in a move does not show whether it is forgotten, so each of those is here.
 	old map[uint64]bool
+	// outlastingActs has the hashes of their forgotten calls that still count toward something, and outlasting the tasks that are replayed for that.
+	outlastingActs, outlasting map[uint64]bool
 	// forgottenActs has the hashes of the calls by which tasks are in wanted, if the cell lacks their replies.
 	// Of those in brought it has only a copy of another cell's record.
 	forgottenActs, brought map[uint64]bool
 	// overridden has the tasks whose overrides are in wanted or in old.
 	overridden map[uint64]bool
-	// lostFacts has one act of each fact that the cell has forgotten, by HashOfTask.
-	lostFacts map[uint64]*wire.Evidence
+	// lostFacts has the acts of each fact that the cell has forgotten, by HashOfTask.
+	lostFacts map[uint64][]*wire.Evidence
 	// outlines is by label.
 	outlines map[string]*outline
 	// spans is by file.
@@ -112,11 +116,11 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 	}
 	s := &search{
 		Replay: r, scope: covered, unread: map[string]bool{}, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
-		owned: map[string]bool{}, hasLeft: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
-		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
+		owned: map[string]bool{}, hasLeft: map[string]bool{}, tenancies: map[string]*wire.Tenancy{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
+		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{}, outlasting: map[uint64]bool{}, outlastingActs: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
-		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64]*wire.Evidence{},
+		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{}, lostFacts: map[uint64][]*wire.Evidence{},
 		unloggedActs: map[uint64]bool{},
 	}
 	read := byLabel(covered.instances)
@@ -142,7 +146,7 @@ func (r Replay) search(ctx context.Context, covered scope, unasked []string, mar
 			return nil, err
 		}
 	}
-	if err := s.findLives(); err != nil {
+	if err := s.findLives(logs); err != nil {
 		return nil, err
 	}
 	s.checkEmptyLogs()
@@ -415,7 +419,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string][]strin
 	}
 	for i, standing := range standings {
 		tenant := unasked[i]
-		s.owned[tenant] = s.isOwn(standing.Tenant)
+		s.owned[tenant], s.tenancies[tenant] = s.isOwn(standing.Tenant), standing.Tenant
 		s.hasLeft[tenant] = slices.ContainsFunc(standing.Tenant.Home.Departures, func(left *wire.Departure) bool { return left.Cell == s.Cell })
 	}
 	return nil
@@ -505,6 +509,7 @@ func (s *search) findWanted(in *wire.Instance, surveyed surveyedLog) error {
 			s.noteOverridden(action.Call)
 			if !known {
 				s.checkTimed(label, action)
+				s.noteOutlasting(action)
 			}
 			if s.isCovered(action) || s.unfinished[task] {
 				s.wanted[task], s.forgottenActs[hash] = true, !known

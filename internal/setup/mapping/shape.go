@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // This file holds a call's table against the types that the application declares. Some of those read or write
@@ -85,8 +86,18 @@ func sampleOf(fields []app.Field) map[string]any {
 	return sample
 }
 
+// Fields names all that a system's requests can have.
+func Fields(application *app.Definition, system string) (names []string) {
+	for index, spec := range application.Rules.Calls() {
+		if callid.System(spec.Name) == system {
+			names = append(names, namesOf(application.Shape(index).Request)...)
+		}
+	}
+	return names
+}
+
 // whatARestoreLacks warns unless the vendor is sent the call's id, and each field without which its task is rebuilt otherwise.
-func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
+func (c *callReader) whatARestoreLacks(table setting) (unsent, warnings []string) {
 	needed := []string{callField}
 	whole := sampleOf(c.shape.Request)
 	rebuilt := c.app.Rules.Rebuild(c.index, encode(whole), 0)
@@ -97,11 +108,10 @@ func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
 			needed = append(needed, name)
 		}
 	}
-	unsent := c.unnamed(needed)
-	if len(unsent) == 0 {
-		return nil
+	if unsent = c.unnamed(needed); len(unsent) == 0 {
+		return nil, nil
 	}
-	return []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
+	return unsent, []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
 }
 
 // unnamed returns those of the fields that no template so far has named.
