@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -131,4 +134,53 @@ func TestSwappedNamesAreFollowedOnceTheLastSpareIsRemoved(t *testing.T) {
 	c.awaitStatus("The machine a1, in zone z1, holds the name a3")
 	c.kill("a4", "a5")
 	wantAnswer(t, c.caller.place("a2", newOrder("after", "ann", "d0005", 1)), http.StatusOK, "dispensed")
+}
+
+func TestASpareThatHasAnotherDeploymentsHoldersMovesNoName(t *testing.T) {
+	c := startSparedCell(t, 2)
+	c.kill("a-spare2")
+	theirs := &wire.Holders{Version: 2, List: []*wire.Holder{{Machine: "a-spare1", CaughtUp: true}, {}, {}, {}, {}}}
+	must(t, store.WriteHolders(c.member("a-spare2").Data, "another/a", theirs))
+	c.restart("a-spare2")
+	eventually(t, func() error {
+		if ready := c.running()["a2"].Ready; len(ready) != 2 {
+			return fmt.Errorf("%v are ready", ready)
+		}
+		return nil
+	})
+	c.awaitSpares("a-spare1", "a-spare2")
+	c.wantHolder("a1", "a1", 5)
+}
+
+func TestARestoredCellNeedsNoSpareAndASparesNewerDiskCanBePutBack(t *testing.T) {
+	c := startSparedCell(t, 3)
+	place := "file://" + t.TempDir()
+	c.empty("a1")
+	holder := c.awaitHolders(5)["a1"]
+	c.unidose("backup", c.deployment.Dir, "--to", place)
+	newer := newOrder("newer", "ann", "d0005", 1)
+	c.caller.place(holder, newer)
+	c.kill("a-spare1", "a-spare2", "a-spare3", "a2", "a3", "a4", "a5")
+	aside := c.copyDisks(holder)
+	for _, machine := range c.deployment.Cells[0].Machines() {
+		must(t, os.RemoveAll(machine.Data))
+	}
+	c.unidose("restore", c.deployment.Dir, "--from", place)
+	c.restart(replicas...)
+	eventually(t, func() error {
+		if running := c.running(); !slices.ContainsFunc(replicas, func(name string) bool { return running[name].Role == "leader" }) {
+			return fmt.Errorf("the restored cell has no leader: %+v", running)
+		}
+		return nil
+	})
+	c.putBackDisks(aside, holder)
+	c.restart(holder)
+	c.awaitStatus("is a spare, and keeps its disk of a1")
+
+	c.kill(holder)
+	c.empty(replicas...)
+	must(t, os.Remove(filepath.Join(c.member(holder).Data, "holders")))
+	c.restart(append([]string{"a-spare1", "a-spare2", "a-spare3"}, replicas...)...)
+	c.wantHolder("a1", holder, 5)
+	wantAnswer(t, c.caller.get("a2", newer), http.StatusOK, "dispensed")
 }

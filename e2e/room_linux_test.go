@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -144,4 +146,15 @@ func TestAMachineWhoseDiskIsFullBecomesAnEmptySpare(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAFullMachineNotesEachChangeOfTheHolders(t *testing.T) {
+	c := startCellOnSmallDisks(t, 1)
+	dir := fmt.Sprintf("/proc/%d/root%s", c.PID("a-spare1"), c.member("a-spare1").Data)
+	must(t, store.WriteHolders(dir, "its own", &wire.Holders{Version: 1}))
+	c.clutter("a-spare1", 128)
+	must(t, store.WriteHolders(dir, "its own", &wire.Holders{Version: 2}))
+	if holders := store.ReadHolders(dir); holders.GetVersion() != 2 {
+		t.Errorf("it has {%v}", holders)
+	}
 }

@@ -17,7 +17,7 @@ func (s Saved) Leftover() (succession.Disk, error) {
 	}
 	stretch, index, chain := state.Lineage.GetStretch(), state.Lineage.GetIndex(), state.Lineage.GetChain()
 	point := func() *wire.Point { return &wire.Point{Stretch: stretch, Index: index, Hash: lineage.HashOf(chain)} }
-	disk := succession.Disk{Committed: point(), RestoredMS: s.Checkpoint.GetHolders().GetRestoredMs()}
+	disk := succession.Disk{Committed: point(), Holders: s.Checkpoint.GetHolders()}
 	// No head says how far the log is committed, but each tick names an entry that its leader had applied.
 	var applied uint64
 	for _, entry := range s.Entries {

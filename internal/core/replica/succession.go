@@ -53,23 +53,29 @@ func (r *Replica) knowsItsHistory() bool { return r.view.fence == nil && !r.view
 
 // AwaitedSpares returns those whose silence keeps a suspect from counting. See succession.Vigil.Awaited.
 func (r *Replica) AwaitedSpares() []string {
-	lost := 0
+	lost, ranOn := 0, 0
 	if r.diskIsLost() {
 		lost++
+	} else if r.joined {
+		ranOn++
 	}
 	for _, peer := range r.heard() {
 		if peer.heartbeat.DiskLost {
 			lost++
+		} else if peer.heartbeat.Joined {
+			ranOn++
 		}
 	}
 	if lost < quorum {
 		return nil
 	}
-	return r.vigil.Awaited(r.Machines)
+	return r.vigil.Awaited(r.Machines, ranOn == Size-quorum)
 }
 
-// diskIsLost is false in a new cell, whose disks are blank too.
-func (r *Replica) diskIsLost() bool { return r.hasSpares() && r.trust.loss != "" && !r.chartered() }
+// diskIsLost is false in a new cell, whose disks are blank too. Nor does it count a restored disk, which has no log but is fenced.
+func (r *Replica) diskIsLost() bool {
+	return r.hasSpares() && r.trust.loss != "" && !r.chartered() && r.view.fence == nil
+}
 
 func (r *Replica) hasSpares() bool { return len(r.Machines) > Size }
 

@@ -17,8 +17,8 @@ type Disk struct {
 	// Committed is the last of its entries that it shows to be so, and Last the end of its log.
 	// They are nil if the disk could not be read.
 	Committed, Last *wire.Point
-	// RestoredMS is the stamp of the holders in its checkpoint.
-	RestoredMS int64
+	// Holders are those in its checkpoint.
+	Holders *wire.Holders
 	// Damaged says that it never can be read.
 	Damaged bool
 	// Diverged says that its replica stopped with a history or a state that is not its cell's. It is an operator's to move.
@@ -66,7 +66,7 @@ func (s Seating) FateOf(machine string, disk Disk, heard Hearsay) Fate {
 // asks returns the entry that a successor must have. The disk's last entries may rightly be missing, since they may never
 // have been committed. But a stamp shows that the cell has forgotten something since, so it must then have them all.
 func (s Seating) asks(disk Disk) *wire.Point {
-	if disk.RestoredMS == s.Holders.GetRestoredMs() {
+	if disk.Holders.GetRestoredMs() == s.Holders.GetRestoredMs() {
 		return disk.Committed
 	}
 	return disk.Last

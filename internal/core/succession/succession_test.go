@@ -208,11 +208,16 @@ func TestWhoseWordAShimTakes(t *testing.T) {
 
 func TestThreeLostDisksWaitForAllButOneOfTheSpares(t *testing.T) {
 	for want, heard := range map[int][]string{3: nil, 2: {"s1", "a1"}, 0: {"s1", "s2"}} {
-		if got := vigilOf(nil, heard...).Awaited(machines); len(got) != want {
+		if got := vigilOf(nil, heard...).Awaited(machines, true); len(got) != want {
 			t.Errorf("with %v in touch, it waits for %v", heard, got)
 		}
 	}
-	if got := vigilOf(handed(handed(nil, 1, "s1", true), 2, "s2", true)).Awaited(machines); got != nil {
-		t.Errorf("after two handovers it waits for %v", got)
+	one := handed(nil, 1, "s1", true)
+	if got := vigilOf(one, "s3").Awaited(machines, true); !slices.Equal(got, []string{"a1", "s2"}) {
+		t.Errorf("with a first machine and a spare silent, it waits for %v", got)
+	}
+	two := vigilOf(handed(one, 2, "s2", true), "s3")
+	if ranOn, restarted := two.Awaited(machines, true), two.Awaited(machines, false); ranOn != nil || len(restarted) != 2 {
+		t.Errorf("with two first machines silent, it waits for %v, or for %v after a restart", ranOn, restarted)
 	}
 }

@@ -107,16 +107,23 @@ func (v *Vigil) Asked(machines []Machine, id uint64) (points []*wire.Point) {
 	return points
 }
 
-// Awaited returns the spares that five replicas must hear before they go on from three lost disks.
+// Awaited returns the machines that five replicas must hear before they go on from three lost disks.
 //
 // A handover is on three disks. If those are lost, the five may be machines that have since been replaced, and
 // know nothing of it, while the true cell is whole and out of reach. At least two of its whole disks are then on
-// other machines, so one spare may stay silent. A first machine that has lost its name is not waited for: it may be gone for good.
-func (v *Vigil) Awaited(machines []Machine) (silent []string) {
-	for _, spare := range machines[min(size, len(machines)):] {
-		if (Seating{machines, v.holders}).NameOf(spare.Name) == 0 && v.current(spare.Name) == nil {
-			silent = append(silent, spare.Name)
+// other machines, so one of those may stay silent.
+//
+// A first machine that is gone for good can't be taken out of the file, as a spare can. So if the other two
+// replicas have run on since their cell last served, and only first machines are silent, none is awaited.
+func (v *Vigil) Awaited(machines []Machine, twoRanOn bool) (silent []string) {
+	isSpareSilent := false
+	for i, machine := range machines {
+		if (Seating{machines, v.holders}).NameOf(machine.Name) == 0 && v.current(machine.Name) == nil {
+			silent, isSpareSilent = append(silent, machine.Name), i >= size
 		}
+	}
+	if twoRanOn && !isSpareSilent {
+		return nil
 	}
 	if len(silent) <= 1 {
 		return nil

@@ -35,7 +35,9 @@ type Holders struct {
 	// The entry at which they took effect. Those of a restore have none, nor have those of format 13.
 	Point *Point `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
 	// The cell's incarnation when they were stamped.
-	Incarnation   uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Only in a machine's file, and not at format 13: the deployment and the cell that they are of.
+	Owner         string `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *Holders) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Holders) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is empty if the name has never been handed over.
@@ -172,7 +181,9 @@ type Word struct {
 	// From a holder: the entries that it was asked about, and has.
 	Has []*Point `protobuf:"bytes,5,rep,name=has,proto3" json:"has,omitempty"`
 	// Those that its build can run.
-	Versions      *Versions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *Versions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	// The machine's cell as it started, which the listener's configuration may not say.
+	Cell          string `protobuf:"bytes,7,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,28 +260,37 @@ func (x *Word) GetVersions() *Versions {
 	return nil
 }
 
+func (x *Word) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 var File_succession_proto protoreflect.FileDescriptor
 
 const file_succession_proto_rawDesc = "" +
 	"\n" +
-	"\x10succession.proto\x12\aunidose\x1a\rversion.proto\x1a\rwitness.proto\"\xb1\x01\n" +
+	"\x10succession.proto\x12\aunidose\x1a\rversion.proto\x1a\rwitness.proto\"\xc7\x01\n" +
 	"\aHolders\x12\x1f\n" +
 	"\vrestored_ms\x18\x01 \x01(\x03R\n" +
 	"restoredMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
 	"\x04list\x18\x03 \x03(\v2\x0f.unidose.HolderR\x04list\x12$\n" +
 	"\x05point\x18\x04 \x01(\v2\x0e.unidose.PointR\x05point\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"?\n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05owner\x18\x06 \x01(\tR\x05owner\"?\n" +
 	"\x06Holder\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"\xd3\x01\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"\xe7\x01\n" +
 	"\x04Word\x12*\n" +
 	"\aholders\x18\x01 \x01(\v2\x10.unidose.HoldersR\aholders\x12\x16\n" +
 	"\x06offers\x18\x02 \x01(\bR\x06offers\x12\x12\n" +
 	"\x04only\x18\x03 \x01(\x04R\x04only\x12\"\n" +
 	"\x04asks\x18\x04 \x01(\v2\x0e.unidose.PointR\x04asks\x12 \n" +
 	"\x03has\x18\x05 \x03(\v2\x0e.unidose.PointR\x03has\x12-\n" +
-	"\bversions\x18\x06 \x01(\v2\x11.unidose.VersionsR\bversionsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\bversions\x18\x06 \x01(\v2\x11.unidose.VersionsR\bversions\x12\x12\n" +
+	"\x04cell\x18\a \x01(\tR\x04cellB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_succession_proto_rawDescOnce sync.Once

@@ -87,7 +87,7 @@ func NewHL7(ctx context.Context, deployment *config.Deployment, sender HL7Sender
 	if err != nil {
 		return nil, err
 	}
-	replicas := spared.SeatedOnDisk(deployment.Cells[0]).Replicas
+	replicas := spared.SeatedOnDisk(deployment, deployment.Cells[0]).Replicas
 	conns := make([]net.Conn, connections*len(replicas))
 	var dialling errgroup.Group
 	dialling.SetLimit(len(replicas))

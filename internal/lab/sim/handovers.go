@@ -245,7 +245,7 @@ func (c *cell) unrestOfSpares() string {
 
 // mayKeepDisk reports whether the cell has forgotten something since the machine's disk was last used.
 func (h *host) mayKeepDisk() bool {
-	return h.cell.forgetful && h.leftover.RestoredMS != h.cell.holders.GetRestoredMs()
+	return h.cell.forgetful && h.leftover.Holders.GetRestoredMs() != h.cell.holders.GetRestoredMs()
 }
 
 // handovers is what a cell with spares has, beyond its replicas.

@@ -65,6 +65,43 @@ func TestMachinesThatKnowOfNoHandoverFormNoCell(t *testing.T) {
 	})
 }
 
+func TestMachinesThatKnowOfNoHandoverWaitForAFirstMachineToo(t *testing.T) {
+	play(t, sparedSetup("z1", "z2"), func(s scene) {
+		first := slices.Clone(s.cell.replicas)
+		first[0].losePower()
+		spare := s.awaitHandover(first[0])
+		first[0].start()
+		s.demandRest()
+		first[4].crash()
+		for _, r := range []*replicaNode{spare, first[2]} {
+			r.losePower()
+			s.awaitHandover(r)
+		}
+		o := s.placed(plainDrug)
+		s.awaitDispensed(o)
+		successors, blank := []*replicaNode{s.cell.replicas[0], s.cell.replicas[2]}, []*host{spare.host, first[1].host, first[2].host, first[3].host}
+		for _, r := range successors {
+			r.crash()
+		}
+		for _, h := range blank {
+			h.takeFolder(0, blankDisk())
+		}
+		s.wait(100 * ms)
+		s.loseEveryShimsMemory()
+		for _, h := range append(blank, first[4].host) {
+			h.running.start()
+		}
+		s.wait(10 * time.Second)
+		s.expect(first[4].status().Leader == 0, "the five have a leader")
+		for _, r := range successors {
+			r.start()
+		}
+		s.await("the true cell serves", func() bool { return successors[0].status().Serving })
+		s.expectAnswer(o, successors[0], http.StatusOK)
+		s.expectReleases(o, 1)
+	})
+}
+
 // putThreeOnOldDisks has an operator vouch for them. The other two are off, with an order that those lack.
 func (s scene) putThreeOnOldDisks(witnessed bool) (restored, newer []*replicaNode) {
 	restored, newer = slices.Clone(s.cell.replicas[:3]), slices.Clone(s.cell.replicas[3:])

@@ -94,10 +94,18 @@ func (r *restoration) restoreFolder(node *replicaNode) {
 	}
 }
 
-// startSpares is for a cell that has just been restored.
+// startSpares is for a cell that has just been restored. Three blank disks wait for the machines that are gone too, so those are replaced.
 func (r *restoration) startSpares() {
+	if r.handsOver {
+		return
+	}
 	for _, h := range r.spares {
-		if !r.handsOver {
+		h.running.start()
+	}
+	for _, h := range r.cell.hosts {
+		if h.gone {
+			h.gone = false
+			h.takeFolder(0, blankDisk())
 			h.running.start()
 		}
 	}

@@ -74,7 +74,7 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 	if p.Identity, err = keys.Load(file.Dir, machine); err != nil {
 		return nil, err
 	}
-	holders := map[string]*wire.Holders{cell.Name: store.ReadHolders(own.Data)}
+	holders := map[string]*wire.Holders{cell.Name: firstHolders(file, *cell, own)}
 	p.Began = file.Seated(holders)
 	if cell, p.id = p.Began.HeldBy(machine); p.id != 0 {
 		p.Name = cell.Replicas[p.id-1].Name
@@ -97,6 +97,19 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 	}
 	go p.Watch(ctx, func(*config.Deployment) { p.keep(ctx) })
 	return p, nil
+}
+
+// firstHolders returns those in the machine's file. If it has none, a disk of another name than the machine's own says how it came by that.
+func firstHolders(d *config.Deployment, cell config.Cell, own config.Replica) *wire.Holders {
+	if holders := readHolders(d, cell, own.Data); holders != nil {
+		return holders
+	}
+	id, _ := nameOn(d, cell, own.Data) // findDisk complains of a folder that can't be read.
+	if id == 0 || cell.Replicas[id-1].Name == own.Name {
+		return nil
+	}
+	disk, _ := store.Leftover(store.Options{Dir: own.Data, MarkerDir: d.MarkerDir, Deployment: d.ID, Name: cell.Replicas[id-1].Name, Machine: own.Name})
+	return disk.Holders
 }
 
 // Close stops all that the post does.
@@ -122,11 +135,7 @@ func (p *Post) folder(id uint64) store.Options {
 
 // findDisk leaves a replica's own disk to its store, even if that is damaged.
 func (p *Post) findDisk(cell *config.Cell) error {
-	var names []string
-	for _, replica := range cell.Replicas {
-		names = append(names, replica.Name)
-	}
-	id, err := store.NameOn(p.Machine.Data, p.Began.ID, names)
+	id, err := nameOn(p.Began, *cell, p.Machine.Data)
 	switch {
 	case err != nil && p.id == 0:
 		return err
@@ -197,7 +206,8 @@ func (p *Post) takeUp() error {
 }
 
 func (p *Post) write(seating succession.Seating) error {
-	err := store.WriteHolders(p.Machine.Data, seating.Holders)
+	cell, _ := p.Began.HeldBy(p.Machine.Name)
+	err := WriteHolders(p.Began, *cell, p.Machine.Data, seating.Holders)
 	disk := cmp.Or(p.disk.Name, p.id)
 	if !errors.Is(err, syscall.ENOSPC) || disk == 0 || disk == seating.NameOf(p.Machine.Name) {
 		return err
@@ -205,7 +215,7 @@ func (p *Post) write(seating succession.Seating) error {
 	if err := store.MakeRoom(p.folder(disk)); err != nil {
 		return err
 	}
-	return store.WriteHolders(p.Machine.Data, seating.Holders)
+	return WriteHolders(p.Began, *cell, p.Machine.Data, seating.Holders)
 }
 
 // settle rids the folder of a disk that is no longer needed, and gives the machine its word.
@@ -223,7 +233,7 @@ func (p *Post) settle(seating succession.Seating, heard succession.Hearsay) erro
 		p.disk = succession.Disk{}
 	}
 	word := seating.Word(p.Machine.Name, p.disk)
-	word.Versions = p.Began.App.Rules.Versions()
+	word.Cell, word.Versions = p.Cell, p.Began.App.Rules.Versions()
 	p.word.Store(word)
 	return nil
 }

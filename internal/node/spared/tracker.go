@@ -126,7 +126,7 @@ func (t *Tracker) takeWord(name string, conn *transport.Conn, word *wire.Word) (
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	cell, err := t.Deployment().Cell(name)
-	if err != nil || !t.briefing.Hear(conn) {
+	if err != nil || word.Cell != name || !t.briefing.Hear(conn) {
 		return false
 	}
 	if t.hearsay[name] == nil {

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -31,13 +35,25 @@ func ReadHolders(dir string) *wire.Holders {
 	return holders
 }
 
-// WriteHolders syncs them.
-func WriteHolders(dir string, holders *wire.Holders) error {
+// WriteHolders syncs them, with the owner's name. On a full disk it writes over the file's one block.
+func WriteHolders(dir, owner string, holders *wire.Holders) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	encoded := wire.Marshal(holders)
-	return durable.Replace(filepath.Join(dir, holdersFile), bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)))
+	owned := proto.CloneOf(holders)
+	owned.Owner = owner
+	encoded, path := wire.Marshal(owned), filepath.Join(dir, holdersFile)
+	contents := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
+	err := durable.Replace(path, bytes.NewReader(contents))
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	file, unopened := os.OpenFile(path, os.O_WRONLY, 0)
+	if unopened != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	return errors.Join(err, file.Truncate(int64(len(contents))), file.Sync(), file.Close())
 }
 
 // MakeRoom deletes what a machine that is losing its name can do without: the copies of its executables, and

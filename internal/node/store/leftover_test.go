@@ -29,7 +29,7 @@ func leftDisk(t *testing.T) *disk {
 func TestALeftoverSaysHowFarItHadGot(t *testing.T) {
 	left, err := store.Leftover(leftDisk(t).options)
 	must(t, err)
-	if left.Committed.Stretch != 7 || left.Committed.Index != 2 || left.Last.Stretch != 9 || left.Last.Index != 4 || left.RestoredMS != 5 {
+	if left.Committed.Stretch != 7 || left.Committed.Index != 2 || left.Last.Stretch != 9 || left.Last.Index != 4 || left.Holders.RestoredMs != 5 {
 		t.Errorf("it is %+v", left)
 	}
 }

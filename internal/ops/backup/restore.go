@@ -169,9 +169,9 @@ func (r Restore) fill(ctx context.Context, cell lostCell, m *Manifest) error {
 	}); err != nil {
 		return err
 	}
-	holders := spared.Restored(*cell.Cell)
+	holders := spared.Restored(r.Deployment, *cell.Cell)
 	for _, disk := range cell.disks {
-		if err := store.WriteHolders(disk.Dir, holders); err != nil {
+		if err := spared.WriteHolders(r.Deployment, *cell.Cell, disk.Dir, holders); err != nil {
 			return err
 		}
 		r.Say("cell %s: filled %s", cell.Name, disk.Dir)

@@ -32,10 +32,6 @@ func (p *Program) printSpares(w io.Writer, d *config.Deployment, machines []surv
 				fmt.Fprintf(w, "The machine %s, in zone %s, %s.\n", r.Node.Name, r.Node.Zone, describeMachine(r, versions))
 			}
 		}
-		if i := slices.IndexFunc(reports, func(r survey.Report) bool { return r.Spares != nil && r.Spares.Awaited != nil }); i >= 0 {
-			fmt.Fprintf(w, "Cell %s has lost three disks, and waits to hear whether its names have gone to %s. Start those, on empty folders if theirs are lost, or remove them from the file.\n",
-				cell.Name, strings.Join(reports[i].Spares.Awaited, " or "))
-		}
 		i := slices.IndexFunc(reports, func(r survey.Report) bool { return r.Holds != "" && r.Status.Role == replica.Leader && r.Spares != nil })
 		if i < 0 {
 			continue
@@ -45,6 +41,17 @@ func (p *Program) printSpares(w io.Writer, d *config.Deployment, machines []surv
 			fmt.Fprintf(w, "Cell %s heals only to %d replicas: %s is silent, and %s.\n", cell.Name, config.CellSize-len(stuck), name, obstacles[stuck[name]])
 		}
 	}
+}
+
+// awaitedSpares returns nil unless the cell has no leader for want of their word.
+func awaitedSpares(reports []survey.Report, cell string) error {
+	for _, r := range reports {
+		if r.Node.Cell == cell && r.Spares != nil && r.Spares.Awaited != nil {
+			return fmt.Errorf("cell %s has lost three disks, and waits to hear whether its names have gone to %s: start those machines, or replacements on empty folders",
+				cell, strings.Join(r.Spares.Awaited, " or "))
+		}
+	}
+	return nil
 }
 
 func describeMachine(r survey.Report, versions *survey.Versions) string {

@@ -69,7 +69,7 @@ With --json it also shows each replica's recent stalls.`,
 					fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
 				}
 			}
-			trouble := survey.Diagnose(p.App, args[0], reports, cell.Name)
+			trouble := cmp.Or(awaitedSpares(reports, cell.Name), survey.Diagnose(p.App, args[0], reports, cell.Name))
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
 				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it has never served, run `{name} found`"), cell.Name)
 			}

@@ -71,7 +71,7 @@ func (f *Findings) note(format string, args ...any) {
 func (f *Findings) checkDisks(d *config.Deployment) (seen bool) {
 	for _, cell := range d.Cells {
 		var unseen []string
-		for _, member := range spared.SeatedOnDisk(cell).Replicas {
+		for _, member := range spared.SeatedOnDisk(d, cell).Replicas {
 			switch format, err := store.Examine(replicad.StoreOptions(d, member, nil)); {
 			case errors.Is(err, os.ErrNotExist):
 				unseen = append(unseen, member.Name)

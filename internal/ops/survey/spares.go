@@ -59,7 +59,7 @@ func Seated(ctx context.Context, d *config.Deployment, c *onceclient.Client) *co
 	reports := askEach(ctx, d.Nodes(""), func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) })
 	latest := map[string]*wire.Holders{}
 	for _, cell := range d.Cells {
-		latest[cell.Name] = spared.SeatedOnDisk(cell).Holders
+		latest[cell.Name] = spared.SeatedOnDisk(d, cell).Holders
 		if said := latestHolders(reports, cell.Name); said != nil {
 			holders := &wire.Holders{RestoredMs: said.RestoredMS, Version: said.Version}
 			for _, replica := range cell.Replicas {
