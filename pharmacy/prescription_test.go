@@ -108,3 +108,16 @@ func TestTermsFromBeforeVisitsMatchAResendThatNamesOne(t *testing.T) {
 		t.Error("its earliest start is forgotten")
 	}
 }
+
+func TestAResendMendsWhatFormat13MisreadOfIt(t *testing.T) {
+	const days = 24 * 60
+	old := &Terms{Patient: "ann", Drug: "d0001", Quantity: 1, Start: minute(-400 * days), End: minute(-34 * days), AsOf: minute(0), EveryS: 60, MaxDoses: 1}
+	p, began := merged(t, Change{Terms: old}), time.Date(2027, 1, 4, 8, -400*days, 0, 0, time.UTC)
+	p.Written, p.FirstStartNs = nil, began.UnixNano()
+	anew := *old
+	anew.Start, anew.End, anew.MaxDoses = minute(-183*days), minute(183*days), 20
+	r, _ := Change{ID: "rx", Terms: &anew, Wording: Wording{Begins: began}}.Revision()
+	if err := errors.Join(merge(filed{Terms: p}, r.Change), merge(filed{Terms: p}, r.Change)); err != nil || p.Terms.End.Text != anew.End || p.Terms.MaxDoses != 20 {
+		t.Errorf("it left %v (%v)", p.Terms, err)
+	}
+}

@@ -100,6 +100,7 @@ func weigh(f filed, change *stored.Prescription) error {
 	if w.KeepsVisit && change.Terms != nil {
 		change.Terms.Visit = cmp.Or(change.Terms.Visit, p.Terms.Visit)
 	}
+	mendFormerReading(p, change.Terms)
 	isTooSoon := p.Terms.Start.Ns < w.TakesEffectNs
 	switch {
 	case statusOf(f) == stored.Status_STOPPED:
@@ -114,6 +115,21 @@ func weigh(f filed, change *stored.Prescription) error {
 		return checkRestated(w.Restates, p.Terms)
 	}
 	return nil
+}
+
+// mendFormerReading is for the resend of a message that format 13 took. That counted an open end from the start, and
+// took "no refills" for one dose. Today's reading replaces those two, where it would otherwise be refused as other terms.
+func mendFormerReading(p *stored.Prescription, terms *stored.Terms) {
+	held := p.Terms
+	if terms == nil || p.FirstStartNs == 0 || p.AsSent != nil || terms.AsOf.Ns != held.AsOf.Ns {
+		return
+	}
+	if held.End.Ns-held.Start.Ns == int64(maxCourse) && terms.BeginsNs == held.Start.Ns {
+		held.Start, held.End = terms.Start, terms.End
+	}
+	if held.MaxDoses == 1 && held.EveryS != 0 {
+		held.MaxDoses = terms.MaxDoses
+	}
 }
 
 func outranksInTime(held, sent *stored.Moment) bool { return held.GetNs() > sent.GetNs() }

@@ -44,6 +44,7 @@ var errNoProfile = refuse(http.StatusMethodNotAllowed, r4.IssueTypeNotSupported,
 const maxLinks = 32
 
 // readNotices reads the parts that it shares with a request as a request's are read, and then renames them.
+// With an error it returns only the death that a Patient tells of.
 func (d *door) readNotices(keys keys, kind, id string, resource node) ([]pharmacy.Notice, error) {
 	vocabulary := d.vocabularies.Of(keys.hospital)
 	switch said, ok := kindOf(resource); {
@@ -69,6 +70,9 @@ func (d *door) readNotices(keys keys, kind, id string, resource node) ([]pharmac
 	for _, notice := range notices {
 		err = cmp.Or(err, notice.Check())
 	}
+	if err != nil {
+		notices = slices.DeleteFunc(notices, func(n pharmacy.Notice) bool { return kind != "Patient" || n.Discharge == nil || n.Check() != nil })
+	}
 	return notices, err
 }
 
@@ -80,7 +84,17 @@ func (t *translation) patientIn(element node) string {
 // These are the types of a Patient's link. The last does not say that the two are one, and may lead to a relative.
 var joiningLinks, mereLink = []string{"replaced-by", "replaces", "refer"}, "seealso"
 
+// readPatient reads a death first, which is made whatever is wrong with the links.
 func (t *translation) readPatient() (notices []pharmacy.Notice) {
+	if when := t.sent.get("deceasedDateTime"); when.exists() || mayBeTrue(t.sent.get("deceasedBoolean")) {
+		death := &pharmacy.Discharge{Hospital: t.keys.hospital, Patient: t.ownNumber("", true), Visit: "deceased", At: asOfIn(t.sent), Died: true}
+		if death.At == "" {
+			death.At = t.instant("deceasedDateTime")
+		}
+		if len(t.Problems) == 0 {
+			notices = append(notices, pharmacy.Notice{Discharge: death})
+		}
+	}
 	for _, link := range t.sent.get("link").items() {
 		kind := link.get("type").text()
 		if slices.Contains(joiningLinks, kind) {
@@ -95,13 +109,6 @@ func (t *translation) readPatient() (notices []pharmacy.Notice) {
 	}
 	for i := range t.Problems {
 		t.Problems[i].Where = strings.Replace(t.Problems[i].Where, ".subject", ".link.other", 1)
-	}
-	if when := t.sent.get("deceasedDateTime"); when.exists() || mayBeTrue(t.sent.get("deceasedBoolean")) {
-		death := &pharmacy.Discharge{Hospital: t.keys.hospital, Patient: t.ownNumber("", true), Visit: "deceased", At: asOfIn(t.sent), Died: true}
-		if death.At == "" {
-			death.At = t.instant("deceasedDateTime")
-		}
-		notices = append(notices, pharmacy.Notice{Discharge: death})
 	}
 	return notices
 }
@@ -241,7 +248,8 @@ func (d *door) notify(kind string, may func(grant once.Grant, hospital string) e
 		if err != nil {
 			return err
 		}
-		notices, err := d.readNotices(keys, kind, r.PathValue("id"), resource)
+		notices, refusal := d.readNotices(keys, kind, r.PathValue("id"), resource)
+		hasStopped := false
 		status, said := http.StatusOK, "it changes nothing here"
 		for i := 0; i < len(notices) && err == nil; i++ {
 			var noticed pharmacy.Noticed
@@ -257,8 +265,11 @@ func (d *door) notify(kind string, may func(grant once.Grant, hospital string) e
 			case i == 0:
 				said = "it is stored"
 			}
+			hasStopped = hasStopped || err == nil && notices[i].Discharge != nil
 		}
-		if err != nil {
+		if err = cmp.Or(err, refusal); err != nil && hasStopped {
+			return despite(err, "the discharge is made all the same")
+		} else if err != nil {
 			return err
 		}
 		return write(w, status, r4.OperationOutcome{Issue: []r4.OperationOutcomeIssue{{Severity: r4.IssueSeverityInformation, Code: r4.IssueTypeInformational, Diagnostics: &said}}})

@@ -124,3 +124,11 @@ func TestAnUpdateWithNoStartDoesNotRestartItsDuration(t *testing.T) {
 		c.Tick(time.Second)
 	}
 }
+
+func TestADeathIsMadeThoughALinkBesideItIsRefused(t *testing.T) {
+	c := newWard(t)
+	c.wantCreate(prescription(q6h, ""), http.StatusCreated, `"active"`)
+	c.want(http.MethodPut, "/Patient/p1", `{"resourceType":"Patient","id":"p1","deceasedDateTime":"2027-01-04T07:59:00Z","link":[{"type":"replaces","other":{"display":"Jane"}}]}`,
+		http.StatusUnprocessableEntity, "the discharge is made")
+	c.want(http.MethodGet, ownPath, "", http.StatusOK, `"status":"stopped"`)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
@@ -133,4 +134,11 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	o := explain(err)
 	_ = write(w, o.status, r4.OperationOutcome{Issue: o.issues}) // It holds only text, so it encodes.
+}
+
+// despite returns a refusal, with what its request has done all the same.
+func despite(err error, done string) error {
+	refusal := *explain(err)
+	refusal.issues = append(slices.Clip(refusal.issues), r4.OperationOutcomeIssue{Severity: r4.IssueSeverityInformation, Code: r4.IssueTypeInformational, Diagnostics: &done})
+	return &refusal
 }

@@ -138,11 +138,7 @@ func (d *door) withdraw(r *http.Request, grant once.Grant, w withdrawal) (resend
 	if err == nil || !withdrawn.Settled {
 		return withdrawn, nil
 	}
-	refusal := *explain(err)
-	refusal.issues = append(slices.Clip(refusal.issues), r4.OperationOutcomeIssue{
-		Severity: r4.IssueSeverityInformation, Code: r4.IssueTypeInformational, Diagnostics: new("the hold is made all the same"),
-	})
-	return resend.Withdrawn{}, &refusal
+	return resend.Withdrawn{}, despite(err, "the hold is made all the same")
 }
 
 // prescriptionOf returns nil unless the hospital has a profile, and a prescription with that id has terms.

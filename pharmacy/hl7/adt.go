@@ -70,8 +70,8 @@ func (n noticeReader) readADT(message er7.Message) (notices []*order) {
 		if hasMRG {
 			notices = append(notices, n.read(scope, func(r *reading) []pharmacy.Notice { return r.readPrior(event, why) })...)
 		}
-		if event != dischargeEvent && hasDied(scope) {
-			notices = append(notices, n.read(scope, (*reading).readDischarge)...)
+		if event != dischargeEvent && n.hasDied(scope) {
+			notices = append(notices, n.read(scope, (*reading).readDeath)...)
 		}
 	}
 	if len(notices) == 0 {
@@ -144,20 +144,30 @@ func (r *reading) linkWith(other field, why string) []pharmacy.Notice {
 	return []pharmacy.Notice{{Link: link}}
 }
 
-func hasDied(scope er7.Message) bool {
+// hasDied takes no date of death that is long past or still to come, since some feeds fill empty dates with those.
+func (s *site) hasDied(scope er7.Message) bool {
 	pid, _ := scope.Find("PID")
 	pv1, _ := scope.Find("PV1")
 	indicator := strings.ToUpper(valueOf(pid, 30).String())
-	_, _, noDate := er7.ParseSpan(valueOf(pid, 29).String(), time.UTC)
-	return indicator == "Y" || indicator == "YES" || indicator == "" && noDate == nil || intake.IsDeath(wordings(valueOf(pv1, 36))...)
+	date, _, err := er7.ParseSpan(valueOf(pid, 29).String(), time.UTC)
+	isDated := err == nil && date.Year() >= earliestDeath && date.Sub(s.now) <= intake.FurthestEast
+	return indicator == "Y" || indicator == "YES" || indicator == "" && isDated || intake.IsDeath(wordings(valueOf(pv1, 36))...)
 }
 
-// readDischarge may return several, so that none of the visit's prescriptions is missed.
-func (r *reading) readDischarge() (notices []pharmacy.Notice) {
+// earliestDeath is a year later than the usual fillers, such as 1900 and 1970.
+const earliestDeath = 2001
+
+func (r *reading) readDischarge() []pharmacy.Notice { return r.endVisitAt("PV1-45", "EVN-6", "EVN-2") }
+
+// readDeath is for any other event, whose PV1-45 may be of a stay that ended long before.
+func (r *reading) readDeath() []pharmacy.Notice { return r.endVisitAt("EVN-6", "EVN-2", "PID-29") }
+
+// endVisitAt is given the places of its time. It may return several discharges, so that none of the visit's prescriptions is missed.
+func (r *reading) endVisitAt(places ...string) (notices []pharmacy.Notice) {
 	r.readPatient()
-	first, last := r.readLeaving()
+	first, last := r.readLeaving(places)
 	pv1, _ := r.scope.Find("PV1")
-	d := pharmacy.Discharge{Hospital: r.order.Hospital, Patient: r.order.Patient, At: stampOf(first), Died: hasDied(r.scope)}
+	d := pharmacy.Discharge{Hospital: r.order.Hospital, Patient: r.order.Patient, At: stampOf(first), Died: r.site.hasDied(r.scope)}
 	d.Outpatient = !d.Died && (intake.IsOutpatient(wordings(valueOf(pv1, 2))...) || slices.Contains(admittedHere, valueOf(pv1, 36).String()))
 	visits := visitsIn(r.scope)
 	for _, f := range visits {
@@ -178,10 +188,9 @@ func (r *reading) readDischarge() (notices []pharmacy.Notice) {
 }
 
 // readLeaving returns the first and the last moment at which the patient may have left.
-func (r *reading) readLeaving() (first, last time.Time) {
-	f := r.first("PV1-45", "EVN-6", "EVN-2", "PID-29")
-	if f.where == "" {
-		r.Malformed("PV1-45 or EVN-6 or EVN-2", "is required")
+func (r *reading) readLeaving(places []string) (first, last time.Time) {
+	f, found := r.required(places...)
+	if !found {
 		return first, last
 	}
 	first, last = r.meaningsOf(f.where, f.text())

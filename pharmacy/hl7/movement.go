@@ -59,10 +59,12 @@ func (r *reading) readMovement() []pharmacy.Notice {
 
 func (r *reading) refuseWhatIsNoReport() {
 	const why = ": nothing changes or takes back a movement, so report a return"
-	if control := r.first("ORC-1").text(); !slices.Contains(reportControls, control) && !slices.Contains(r.site.controls, control) {
-		r.Refuse("ORC-1", "must be "+strings.Join(reportControls[1:], " or ")+why)
+	control, status := r.first("ORC-1").text(), r.first("ORC-5").text()
+	isCompleted := control == "SC" && status == "CM"
+	if !isCompleted && !slices.Contains(reportControls, control) && !slices.Contains(r.site.controls, control) {
+		r.Refuse("ORC-1", "must be "+strings.Join(reportControls[1:], " or ")+", or SC beside the status CM"+why)
 	}
-	if status := r.first("ORC-5").text(); !slices.Contains(reportStatuses, status) && !slices.Contains(r.site.statuses, status) {
+	if !slices.Contains(reportStatuses, status) && !slices.Contains(r.site.statuses, status) {
 		r.Refuse("ORC-5", "must be empty or "+strings.Join(slices.Concat(reportStatuses[1:], r.site.statuses), " or ")+why)
 	}
 }
