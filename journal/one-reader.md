@@ -21,7 +21,8 @@ Notices had a reader of their own, and answered AA unless some branch objected. 
 - *To link on any MRG.* In A44 and A45 it names another person.
 - *To read A11 as a discharge.* It is often a clerk's correction, and nothing takes a discharge back.
 
-**What is left.** A message that wins by its date is taken for the later, even if the one that it beats was dated to the minute. A FHIR Encounter that is reopened gets a 200 which says that it changes nothing.
+**What is left.** A DC or a hold for later that overtakes its prescription's first terms is made at once (N3085). To refuse it could lose the cancellation of an order with that number, and to keep it for later would turn an answer of `stopped` into `active`.
+A message that wins by its date is taken for the later, even if the one that it beats was dated to the minute. A FHIR Encounter that is reopened gets a 200 which says that it changes nothing.
 
 **Cost.** The readers grew by about 900 lines. A discharge is up to three commands: one for each of the visit's two numbers, and one for the end of a rough time. A hold that restates its order is two.
 `TestSpoiledMessagesAreReadAsTheyWere` has a new hash. The two builds' readings were compared, and differ only in frames that hold two messages, in messages that are partly stored, and in the sentence which says that a stop was made.

@@ -38,21 +38,26 @@ func writtenFor(p *stored.Prescription) []*stored.Written {
 
 // takeTerms is given all terms that fit the prescription. Those with the latest as_of hold, and the rest still count for a discharge.
 func takeTerms(p *stored.Prescription, terms *stored.Terms) error {
-	all := writtenFor(p)
-	i, known := slices.BinarySearchFunc(all, terms.Visit, func(w *stored.Written, visit string) int { return cmp.Compare(w.Visit, visit) })
-	switch {
-	case known:
-		all[i].StartNs, all[i].AsOfNs = min(all[i].StartNs, terms.Start.Ns), min(all[i].AsOfNs, terms.AsOf.Ns)
-	case len(all) == maxVisits:
+	all, based := writtenFor(p), basesOf(p).with(terms)
+	startNs := terms.Start.Ns
+	if terms.KeepsStart {
+		startNs = based.start.Start.Ns
+	}
+	for _, visit := range slices.Compact([]string{terms.Visit, cmp.Or(terms.VisitAlias, terms.Visit)}) {
+		i, known := slices.BinarySearchFunc(all, visit, func(w *stored.Written, visit string) int { return cmp.Compare(w.Visit, visit) })
+		if !known {
+			all = slices.Insert(all, i, &stored.Written{Visit: visit, StartNs: startNs, AsOfNs: terms.AsOf.Ns})
+		}
+		all[i].StartNs, all[i].AsOfNs = min(all[i].StartNs, startNs), min(all[i].AsOfNs, terms.AsOf.Ns)
+	}
+	if len(all) > maxVisits {
 		return fmt.Errorf("that prescription has named %d visits, which is the most; stop it, and give the new one an id of its own", maxVisits)
-	default:
-		all = slices.Insert(all, i, &stored.Written{Visit: terms.Visit, StartNs: terms.Start.Ns, AsOfNs: terms.AsOf.Ns})
 	}
 	latest := asSent(p)
 	if latest == nil || terms.AsOf.Ns > latest.AsOf.Ns {
 		latest, p.FirstStartNs = terms, 0
 	}
-	settle(p, latest, betterBasis(basisOf(p), terms))
+	settle(p, latest, based)
 	p.Written, p.LastEndNs = all, max(p.LastEndNs, terms.End.Ns)
 	return nil
 }

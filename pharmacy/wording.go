@@ -18,6 +18,10 @@ type Wording struct {
 	Dated RoughTime
 	// KeepsStart says that it has no start, so that of its Terms is only its date. KeepsVisit says that naming no visit changes none.
 	KeepsStart, KeepsVisit bool
+	// KeepsLimits says that it lifts no number of doses, and no end, by giving none.
+	KeepsLimits bool
+	// VisitAlias, unless empty, is another name by which a discharge may know the visit of its Terms.
+	VisitAlias string
 	// Lasts counts from Begins. It and Until are zero unless the message gives them, and the end of its Terms is the sooner.
 	Begins, Until time.Time
 	Lasts         time.Duration
@@ -68,7 +72,11 @@ func (w Wording) addTo(change *stored.Prescription) {
 	}
 	change.Wording = &stored.Wording{LatestAsOfNs: nsOf(w.Dated.Last), KeepsVisit: w.KeepsVisit, TakesEffectNs: nsOf(w.TakesEffect)}
 	if t := w.Restates; t != nil {
-		change.Wording.Restates = &stored.Terms{Quantity: t.Quantity, EveryS: int64(t.EveryS), MaxDoses: int64(t.MaxDoses), UntilNs: nsOf(w.Until)}
+		start, _ := ParseDate(t.Start)
+		change.Wording.Restates = &stored.Terms{
+			Quantity: t.Quantity, EveryS: int64(t.EveryS), MaxDoses: int64(t.MaxDoses), Start: &stored.Moment{Ns: nsOf(start)},
+			KeepsStart: w.KeepsStart, BeginsNs: nsOf(w.Begins), LastsNs: int64(w.Lasts), UntilNs: nsOf(w.Until),
+		}
 	}
 	if change.Status != nil {
 		change.Status.AsOf.HasNoZone = w.Dated.HasNoZone
@@ -80,8 +88,8 @@ func (w Wording) addTo(change *stored.Prescription) {
 	if t.AsOf.HasNoZone = w.Dated.HasNoZone; nsOf(w.Begins) != t.Start.Ns {
 		t.BeginsNs = nsOf(w.Begins)
 	}
-	if w.KeepsStart {
-		t.KeepsStart, t.LastsNs, t.UntilNs = true, int64(w.Lasts), nsOf(w.Until)
+	if t.KeepsStart, t.KeepsLimits, t.VisitAlias = w.KeepsStart, w.KeepsLimits, w.VisitAlias; w.KeepsStart || w.KeepsLimits {
+		t.LastsNs, t.UntilNs = int64(w.Lasts), nsOf(w.Until)
 	}
 }
 
@@ -106,13 +114,13 @@ func weigh(f filed, change *stored.Prescription) error {
 	case statusOf(f) == stored.Status_STOPPED:
 	case isTooSoon && change.Status.GetKind() == stored.Status_STOPPED:
 		p.StopsAtNs, change.Status = min(w.TakesEffectNs, cmp.Or(p.StopsAtNs, w.TakesEffectNs)), nil
-		settle(p, asSent(p), basisOf(p))
+		settle(p, asSent(p), basesOf(p))
 	case mayWronglyLose(p, change):
 		return errRough
 	case isTooSoon && isNews(p, change):
 		return errForLater
 	case w.Restates != nil && !outranksInTime(p.Terms.AsOf, change.Status.GetAsOf()):
-		return checkRestated(w.Restates, p.Terms)
+		return checkRestated(w.Restates, p, change.Status.GetAsOf())
 	}
 	return nil
 }
@@ -154,13 +162,21 @@ func mayWronglyLose(p, change *stored.Prescription) bool {
 	return change.Terms != nil && !isSameAsHeld(p, change.Terms) && mayLose(change.Terms.AsOf, p.Terms.AsOf)
 }
 
-func checkRestated(said, held *stored.Terms) error {
+// soon is how long after its as_of a restated start still means "now".
+const soon = 5 * time.Minute
+
+// checkRestated lets pass a start that is no later than the prescription's or the message, and an end that is no sooner.
+func checkRestated(said *stored.Terms, p *stored.Prescription, asOf *stored.Moment) error {
+	held, end := p.Terms, said.UntilNs
+	if said.LastsNs != 0 {
+		end = endByLength(said, basesOf(p).start)
+	}
 	for _, c := range []struct {
 		name       string
 		said, held int64
 	}{
 		{"quantity", said.Quantity, held.Quantity}, {"frequency", said.EveryS, held.EveryS}, {"number of doses", said.MaxDoses, held.MaxDoses},
-		{"end", said.UntilNs, max(said.UntilNs, held.End.Ns)},
+		{"end", end, max(end, held.End.Ns)}, {"start", said.Start.GetNs(), min(said.Start.GetNs(), max(held.Start.Ns, asOf.GetNs()+int64(soon)))},
 	} {
 		if c.said != 0 && c.said != c.held {
 			return fmt.Errorf("the message gives another %s than the prescription has, and can't change its terms: send those as a change, with a token that may order", c.name)
@@ -176,41 +192,65 @@ func isSameAsHeld(p *stored.Prescription, terms *stored.Terms) bool {
 
 func asSent(p *stored.Prescription) *stored.Terms { return cmp.Or(p.AsSent, p.Terms) }
 
-// basisOf returns the terms whose start is the prescription's, or nil.
-func basisOf(p *stored.Prescription) *stored.Terms { return cmp.Or(p.Basis, asSent(p)) }
+// bases has the terms whose start, number of doses and end are the prescription's. All are nil until it has some.
+type bases struct{ start, doses, end *stored.Terms }
 
-// betterBasis prefers the latest terms that give a start. Of those that give none it prefers the earliest, so their order is no matter.
-func betterBasis(held, terms *stored.Terms) *stored.Terms {
+func basesOf(p *stored.Prescription) bases {
+	return bases{cmp.Or(p.Basis, asSent(p)), cmp.Or(p.DosesBasis, asSent(p)), cmp.Or(p.EndBasis, asSent(p))}
+}
+
+func (b bases) with(terms *stored.Terms) bases {
+	return bases{
+		betterBasis(b.start, terms, func(t *stored.Terms) bool { return t.KeepsStart }),
+		betterBasis(b.doses, terms, func(t *stored.Terms) bool { return t.KeepsLimits && t.MaxDoses == 0 }),
+		betterBasis(b.end, terms, func(t *stored.Terms) bool { return t.KeepsLimits && t.UntilNs == 0 && t.LastsNs == 0 }),
+	}
+}
+
+// betterBasis prefers the latest terms that are not silent. Of those that are it prefers the earliest, so their order is no matter.
+func betterBasis(held, terms *stored.Terms, isSilent func(*stored.Terms) bool) *stored.Terms {
 	switch {
-	case held == nil, held.KeepsStart && !terms.KeepsStart:
+	case held == nil, isSilent(held) && !isSilent(terms):
 		return terms
-	case held.KeepsStart && outranksInTime(held.AsOf, terms.AsOf):
+	case isSilent(held) && outranksInTime(held.AsOf, terms.AsOf):
 		return terms
-	case !terms.KeepsStart && outranksInTime(terms.AsOf, held.AsOf):
+	case !isSilent(terms) && outranksInTime(terms.AsOf, held.AsOf):
 		return terms
 	}
 	return held
 }
 
-// settle works out the terms that orders go by, from the latest that were sent.
-func settle(p *stored.Prescription, sent, basis *stored.Terms) {
-	p.Terms, p.AsSent, p.Basis = sent, nil, nil
-	start, end := sent.Start.Ns, sent.End.Ns
-	if sent.KeepsStart {
-		p.Basis, start = basis, basis.Start.Ns
+// endByLength is for terms that have a duration. It is given those whose start they may keep.
+func endByLength(t, started *stored.Terms) int64 {
+	if !t.KeepsStart {
+		started = t
 	}
-	if sent.KeepsStart && sent.LastsNs != 0 {
-		end = cmp.Or(basis.BeginsNs, start) + sent.LastsNs
-		end = min(end, cmp.Or(sent.UntilNs, end))
+	end := cmp.Or(started.BeginsNs, started.Start.GetNs()) + t.LastsNs
+	return min(end, cmp.Or(t.UntilNs, end))
+}
+
+// settle works out the terms that orders go by, from the latest that were sent.
+func settle(p *stored.Prescription, sent *stored.Terms, b bases) {
+	p.Terms, p.AsSent, p.Basis, p.DosesBasis, p.EndBasis = sent, nil, nil, nil, nil
+	if sent.KeepsStart {
+		p.Basis = b.start
+	}
+	if sent.KeepsLimits {
+		p.DosesBasis, p.EndBasis = b.doses, b.end
+	}
+	ended := cmp.Or(p.EndBasis, sent)
+	start, end, maxDoses := cmp.Or(p.Basis, sent).Start.Ns, ended.End.Ns, cmp.Or(p.DosesBasis, sent).MaxDoses
+	if ended.KeepsStart && ended.LastsNs != 0 {
+		end = endByLength(ended, b.start)
 	}
 	end = min(end, cmp.Or(p.StopsAtNs, end))
-	if start = max(min(start, end), end-int64(maxCourse)); start == sent.Start.Ns && end == sent.End.Ns {
+	if start = max(min(start, end), end-int64(maxCourse)); start == sent.Start.Ns && end == sent.End.Ns && maxDoses == sent.MaxDoses {
 		return
 	}
 	at := func(ns int64) *stored.Moment { return &stored.Moment{Text: textOf(time.Unix(0, ns).UTC()), Ns: ns} }
 	p.AsSent, p.LastEndNs = sent, max(p.LastEndNs, end)
 	p.Terms = &stored.Terms{
 		Patient: sent.Patient, Drug: sent.Drug, Quantity: sent.Quantity, Start: at(start), End: at(end), AsOf: sent.AsOf,
-		EveryS: sent.EveryS, EarlyS: sent.EarlyS, MaxDoses: sent.MaxDoses, Visit: sent.Visit,
+		EveryS: sent.EveryS, EarlyS: sent.EarlyS, MaxDoses: maxDoses, Visit: sent.Visit,
 	}
 }

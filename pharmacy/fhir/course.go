@@ -149,7 +149,8 @@ func (t *translation) readTerms(order pharmacy.Order) (*pharmacy.Change, intake.
 	}
 	change := t.keys.present.prescribing(resend.ChangeOf(order, course, asOf))
 	change.Status = &pharmacy.Status{Status: pharmacy.Active, AsOf: asOf, Why: "the status is active"}
-	change.Terms.Visit, change.Wording.KeepsVisit = t.visit(), true
+	change.Terms.Visit, change.Wording.VisitAlias = t.visit()
+	change.Wording.KeepsVisit = true
 	change.Wording.KeepsStart = course.MayKeepStart && !t.sent.get("authoredOn").exists() && course.Begins.Equal(written)
 	return change, course
 }

@@ -18,22 +18,22 @@ var goingOn = []string{"planned", "arrived", "triaged", "in-progress", "onleave"
 // encounterReference matches one that is relative or absolute, and with or without a version.
 var encounterReference = regexp.MustCompile(`(?:^|/)Encounter/([^/]+)`)
 
-// visit returns "" unless the request gives its Encounter a name that the Encounter's own message can have.
-func (t *translation) visit() string {
+// visit returns "" unless the request gives its Encounter a name that the Encounter's own message can have. It may give two.
+func (t *translation) visit() (name, alias string) {
 	named := t.sent.get("encounter")
 	reference := named.get("reference").text()
-	if found := encounterReference.FindStringSubmatch(reference); found != nil {
-		return intake.VisitNamed(found[1])
-	}
 	for _, resource := range t.sent.get("contained").items() {
 		if "#"+resource.get("id").text() == reference && !named.get("identifier").exists() {
 			named = resource
 		}
 	}
 	if given := identifiersIn(named); len(given) > 0 {
-		return intake.VisitNamed(idIn(text(given[0].Value)))
+		name = intake.VisitNamed(idIn(text(given[0].Value)))
 	}
-	return ""
+	if found := encounterReference.FindStringSubmatch(reference); found != nil {
+		return intake.VisitNamed(found[1]), name
+	}
+	return name, ""
 }
 
 // encounterFor returns what visit would read as the same.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -86,7 +87,10 @@ var joiningLinks, mereLink = []string{"replaced-by", "replaces", "refer"}, "seea
 
 // readPatient reads a death first, which is made whatever is wrong with the links.
 func (t *translation) readPatient() (notices []pharmacy.Notice) {
-	if when := t.sent.get("deceasedDateTime"); when.exists() || mayBeTrue(t.sent.get("deceasedBoolean")) {
+	said, isDated := t.sent.get("deceasedBoolean"), t.sent.get("deceasedDateTime").text() != ""
+	if isDated && said.raw == "false" {
+		t.Malformed(root+".deceasedDateTime", "contradicts deceasedBoolean")
+	} else if isDated && t.saysWhenDeceased() || mayBeTrue(said) {
 		death := &pharmacy.Discharge{Hospital: t.keys.hospital, Patient: t.ownNumber("", true), Visit: "deceased", At: asOfIn(t.sent), Died: true}
 		if death.At == "" {
 			death.At = t.instant("deceasedDateTime")
@@ -111,6 +115,17 @@ func (t *translation) readPatient() (notices []pharmacy.Notice) {
 		t.Problems[i].Where = strings.Replace(t.Problems[i].Where, ".subject", ".link.other", 1)
 	}
 	return notices
+}
+
+// saysWhenDeceased is false of a filler for an empty date, which may be long past or still to come.
+func (t *translation) saysWhenDeceased() bool {
+	year := func(date string) string { return date[:min(len(date), len("2006"))] }
+	died, err := strconv.Atoi(year(t.sent.get("deceasedDateTime").text()))
+	updated, _ := strconv.Atoi(cmp.Or(year(asOfIn(t.sent)), "9000")) // An undated death that is still to come is refused.
+	if err != nil {
+		t.Malformed(root+".deceasedDateTime", "must be a date")
+	}
+	return died >= intake.EarliestDeath && died <= updated+1
 }
 
 // linkTo takes both ends from one kind of number. A resource's id and a record number may each be somebody else's number of the other kind.
@@ -144,8 +159,10 @@ func (t *translation) ownNumber(former string, withID bool) string {
 // readDischarge has one for each of the visit's names, since a prescription may have given any.
 func (t *translation) readDischarge() (notices []pharmacy.Notice) {
 	died := intake.IsDeath(wordings(leniently[r4.CodeableConcept](t.sent.get("hospitalization").get("dischargeDisposition")))...)
+	whole := t.sent.get("partOf")
+	isPart := cmp.Or(whole.get("reference").text(), whole.get("identifier").get("value").text(), whole.get("display").text()) != ""
 	switch status := t.sent.get("status").text(); {
-	case t.sent.get("partOf").exists() && !died, slices.Contains(goingOn, status):
+	case isPart && !died, slices.Contains(goingOn, status):
 		return nil
 	case status != "finished":
 		t.Refuse(root+".status", "must be finished, or say that the visit is to come or goes on: no other stops a prescription here")

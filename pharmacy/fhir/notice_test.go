@@ -48,6 +48,9 @@ func TestWhatTheEndOfAnEncounterStops(t *testing.T) {
 	encounter := func(id, members string) [2]string {
 		return [2]string{"/Encounter/" + id, `{"resourceType":"Encounter","id":"` + id + `","status":"finished","subject":{"reference":"Patient/p1"},"period":{"end":"2027-01-04T07:59:00Z"}` + members + `}`}
 	}
+	living := func(members string) [2]string {
+		return [2]string{"/Patient/p1", `{"resourceType":"Patient","id":"p1","meta":{"lastUpdated":"2027-01-04T07:59:00Z"},` + members + `}`}
+	}
 	for name, test := range map[string]struct {
 		visit, period string
 		notice        [2]string
@@ -60,6 +63,10 @@ func TestWhatTheEndOfAnEncounterStops(t *testing.T) {
 		"a dead Patient":   {ofStay, later, [2]string{"/Patient/p1", `{"resourceType":"Patient","id":"p1","deceasedDateTime":"2027-01-04T07:59:00Z"}`}, "stopped"},
 		"a clinic's visit": {ofStay, "", encounter("clinic", `,"class":{"code":"AMB"}`), "active"},
 		"a part of a stay": {ofStay, "", encounter("unit", `,"partOf":{"reference":"Encounter/stay"}`), "active"},
+		"part of nothing":  {ofStay, "", encounter("stay", `,"partOf":null`), "stopped"},
+		"by its number":    {`"encounter":{"reference":"Encounter/e7","identifier":{"value":"er"}}`, "", encounter("er", `,"class":{"code":"EMER"}`), "stopped"},
+		"a null death":     {ofStay, "", living(`"deceasedBoolean":false,"deceasedDateTime":null`), "active"},
+		"a filler":         {ofStay, "", living(`"deceasedDateTime":"9999-12-31"`), "active"},
 		"another stay":     {ofStay, "", encounter("other", `,"class":{"code":"IMP"}`), "stopped"},
 	} {
 		t.Run(name, func(t *testing.T) {

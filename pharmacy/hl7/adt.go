@@ -31,10 +31,11 @@ var (
 		"A37": "parts two ids, which only a pharmacist can do, with DELETE of their link at the JSON door",
 	}
 
-	errMerges = final(segmentError, "malformed", "a merge must have 1 to 64 PID segments, each followed by one MRG")
-	errPair   = final(segmentError, "malformed", "an A24 must have two PID segments")
-	errEvent  = final(unknownType, "unsupported", "MSH-9 or EVN-1 must give an ADT's event, from A01 to "+lastEvent)
-	errNoZone = passing(cannotTell, "the discharge's time has no offset, and nor has MSH-7, so it may spare the last hours' prescriptions: "+
+	errMerges  = final(segmentError, "malformed", "a merge must have 1 to 64 PID segments, each followed by one MRG")
+	errPair    = final(segmentError, "malformed", "an A24 must have two PID segments")
+	errEvent   = final(unknownType, "unsupported", "MSH-9 or EVN-1 must give an ADT's event, from A01 to "+lastEvent)
+	errNoVisit = final(missingField, "malformed", "PV1-19 or PID-18 must say which outpatient visit has ended: only the prescriptions that name no visit are stopped")
+	errNoZone  = passing(cannotTell, "the discharge's time has no offset, and nor has MSH-7, so it may spare the last hours' prescriptions: "+
 		"send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site, and send the message again")
 )
 
@@ -97,23 +98,30 @@ func hasOneMRGEach(message er7.Message, patients []er7.Message) bool {
 // priorFields has the field of MRG that holds the former value of each of PID's.
 var priorFields = map[string]int{"PID-3": 1, "PID-4": 2, "PID-18": 3, "PID-2": 4}
 
+// priorField returns the zero field unless an MRG has a number at the path of the patient's.
+func (r *reading) priorField() (prior field, hasPlace bool) {
+	path := r.found[ownPatient].path
+	if path.Segment, path.Field = "MRG", priorFields[r.found[ownPatient].where]; path.Field != 0 {
+		prior, _ = (&source{paths: []er7.Path{path}}).find(r.scope) // It has at most one MRG.
+	}
+	return prior, path.Field != 0
+}
+
 // readPrior reads an MRG. Only in a merge is it this patient's: an event that moves an account or a visit names somebody else there.
 func (r *reading) readPrior(event, why string) []pharmacy.Notice {
 	own, isMerge := r.found[ownPatient], slices.Contains(mergeEvents, event)
-	if priorFields[own.where] == 0 {
+	prior, hasPlace := r.priorField()
+	if !hasPlace {
 		r.Refuse(r.site.sources[ownPatient].name, "has no counterpart in MRG")
 		return nil
 	}
-	path := own.path
-	path.Segment, path.Field = "MRG", priorFields[own.where]
-	prior, _ := (&source{paths: []er7.Path{path}}).find(r.scope) // It has one MRG.
 	r.refuseBroken(prior)
 	if visit := r.first("MRG-5").text(); !isMerge && visit != "" && visit != r.first("PV1-19").text() {
 		r.Refuse("MRG-5", "gives a visit another number, and its prescriptions keep the one that they named: send each again with the new one")
 	}
 	switch {
 	case prior.where == "" && isMerge:
-		r.Malformed(nameOf("MRG", path.Field), "must have the former number, where "+own.where+" has the patient's")
+		r.Malformed(nameOf("MRG", priorFields[own.where]), "must have the former number, where "+own.where+" has the patient's")
 	case prior.where == "":
 	case isMerge || slices.Contains(otherNumberEvents, event):
 		return r.linkWith(prior, why)
@@ -150,21 +158,27 @@ func (s *site) hasDied(scope er7.Message) bool {
 	pv1, _ := scope.Find("PV1")
 	indicator := strings.ToUpper(valueOf(pid, 30).String())
 	date, _, err := er7.ParseSpan(valueOf(pid, 29).String(), time.UTC)
-	isDated := err == nil && date.Year() >= earliestDeath && date.Sub(s.now) <= intake.FurthestEast
+	isDated := err == nil && date.Year() >= intake.EarliestDeath && date.Sub(s.now) <= intake.FurthestEast
 	return indicator == "Y" || indicator == "YES" || indicator == "" && isDated || intake.IsDeath(wordings(valueOf(pv1, 36))...)
 }
 
-// earliestDeath is a year later than the usual fillers, such as 1900 and 1970.
-const earliestDeath = 2001
-
-func (r *reading) readDischarge() []pharmacy.Notice { return r.endVisitAt("PV1-45", "EVN-6", "EVN-2") }
+func (r *reading) readDischarge() []pharmacy.Notice {
+	r.readPatient()
+	return r.endVisitAt("PV1-45", "EVN-6", "EVN-2")
+}
 
 // readDeath is for any other event, whose PV1-45 may be of a stay that ended long before.
-func (r *reading) readDeath() []pharmacy.Notice { return r.endVisitAt("EVN-6", "EVN-2", "PID-29") }
+func (r *reading) readDeath() []pharmacy.Notice {
+	former := ""
+	if prior, _ := r.priorField(); prior.where != "" {
+		former = r.numberIn(prior, "")
+	}
+	r.order.Patient = r.numberIn(r.found[ownPatient], former)
+	return r.endVisitAt("EVN-6", "EVN-2", "MSH-7", "PID-29")
+}
 
 // endVisitAt is given the places of its time. It may return several discharges, so that none of the visit's prescriptions is missed.
 func (r *reading) endVisitAt(places ...string) (notices []pharmacy.Notice) {
-	r.readPatient()
 	first, last := r.readLeaving(places)
 	pv1, _ := r.scope.Find("PV1")
 	d := pharmacy.Discharge{Hospital: r.order.Hospital, Patient: r.order.Patient, At: stampOf(first), Died: r.site.hasDied(r.scope)}
@@ -175,9 +189,15 @@ func (r *reading) endVisitAt(places ...string) (notices []pharmacy.Notice) {
 		d.Visit = intake.VisitNamed(f.String()) // A prescription's message may have given only the account's number.
 		notices = append(notices, pharmacy.Notice{Discharge: new(d)})
 	}
-	if len(notices) == 0 {
-		d.Visit = intake.NameFor(d.At)
+	if len(visits) == 1 && visits[0].where == "PID-18" {
+		d.Visit = onlyByAccount(visits[0])
 		notices = append(notices, pharmacy.Notice{Discharge: new(d)})
+	}
+	if len(visits) == 0 {
+		d.Visit = intake.NameFor(d.At)
+		if notices = append(notices, pharmacy.Notice{Discharge: new(d)}); d.Outpatient {
+			r.order.refusal = cmp.Or(r.order.refusal, errNoVisit)
+		}
 	}
 	if d = *notices[0].Discharge; last.After(first) {
 		// The patient may have left at any moment until then. A next visit may have begun by then too, and is spared.

@@ -69,6 +69,7 @@ func TestWhichADTsAreRefused(t *testing.T) {
 		door.wantRefusal(t, adt(event), "MSH-9")
 	}
 	door.wantRefusal(t, adt("A50", "PV1-19", "v2", "MRG-1", "p1", "MRG-5", "v1"), "MRG-5")
+	door.wantRefusal(t, adt("A03", "PV1-2", "O"), "PV1-19")
 	door.wantRefusal(t, adt("A34", "MRG-3", "account"), "MRG-1")
 	for _, text := range []string{adt("A08"), adt("A35", "MRG-1", "p1", "MRG-3", "account"), adt("A24") + "PID|2||p2\r"} {
 		w.want(text, "AA", "active")
@@ -107,6 +108,9 @@ func TestWhatEachDischargeStops(t *testing.T) {
 		"an emergency":               {running, adt("A03", "PV1-2", "E", "PV1-19", "er"), "active"},
 		"the clinic's own":           {running, adt("A03", "PV1-2", "O", "PV1-19", "stay"), "stopped"},
 		"the clinic's, by account":   {[]string{"PID-18", "a 1"}, adt("A03", "PV1-2", "O", "PV1-19", "v", "PID-18", "a 1"), "stopped"},
+		"only by its account":        {[]string{"PV1-19", "er", "PID-18", "a1"}, adt("A03", "PV1-2", "E", "PID-18", "a1"), "stopped"},
+		"a shared account":           {[]string{"PV1-19", "stay", "PID-18", "a1"}, adt("A03", "PV1-2", "E", "PV1-19", "er", "PID-18", "a1"), "active"},
+		"a death in a merge":         {running, adt("A40", "PID-3", "old~p1", "PID-30", "Y", "MRG-1", "old"), "stopped"},
 		"an unknown class":           {running, adt("A03", "PV1-2", "X", "PV1-19", "other"), "stopped"},
 		"within its minute":          {[]string{"ORC-9", "20270104083020"}, adt("A03", "PV1-45", "202701040830"), "stopped"},
 		"the next stay's, within it": {[]string{"PV1-19", "next", "ORC-9", "20270104083020"}, adt("A03", "PV1-19", "stay", "PV1-45", "202701040830"), "active"},

@@ -126,7 +126,9 @@ func (r *reading) readTerms() intake.Course {
 	course := r.Course("TQ1-3, RXE-1.2 or ORC-7.2", written, changed)
 	o.change = resend.ChangeOf(o.Order, course, asOf)
 	if visits := visitsIn(r.scope); len(visits) > 0 {
-		o.change.Terms.Visit = intake.VisitNamed(visits[0].String())
+		if o.change.Terms.Visit = intake.VisitNamed(visits[0].String()); len(visits) > 1 {
+			o.change.Wording.VisitAlias = onlyByAccount(visits[1])
+		}
 	}
 	w := &o.change.Wording
 	if w.Dated = o.dated; !slices.Contains(r.site.controls, valueOf(orc, 1).String()) {

@@ -13,7 +13,7 @@ import (
 )
 
 // A hold or a resumption mostly has its whole order too, and that may have changed. It is never passed over.
-// A resumption sets those terms. A hold sets none, and nor does a part of an order, so theirs must be the prescription's.
+// A resumption sets the terms that it gives. A hold sets none, and nor does a part of an order, so theirs must be the prescription's.
 
 const holdIsMade = "the hold is made all the same"
 
@@ -63,6 +63,7 @@ func (s *site) readBesideResumption(o *order) *problem {
 	if beside.problem != nil && (beside.isWhole || beside.isUnclear) {
 		return beside.problem
 	}
+	beside.Wording.KeepsLimits = true
 	if o.change.Terms, o.change.Wording = beside.Terms, beside.Wording; !beside.isWhole {
 		*o.change = o.change.OnlyRestating()
 	}

@@ -133,3 +133,41 @@ func TestAStandingOrderThatBeganLongAgoStillRuns(t *testing.T) {
 	}
 	newWard(t).send(course("TQ1-7", "202701010800", "TQ1-8", "20270102"), "AA :ended", "active 2")
 }
+
+func TestAResumptionLiftsNoLimitThatItDoesNotGive(t *testing.T) {
+	t.Parallel()
+	messages := []string{
+		course("ORC-9", "20270101080000", "TQ1-6", "5^d", "TQ1-14", "9"),
+		course("ORC-1", "RL", "ORC-9", "20270102080000", "TQ1-14", "3"),
+		course("ORC-1", "RL", "ORC-9", "20270103080000", "RXE-10", "1"),
+	}
+	for seed := range uint64(12) {
+		w := newWard(t)
+		door := w.door()
+		for _, i := range append(rand.New(rand.NewPCG(seed, 0)).Perm(len(messages)), 0, 1, 2) {
+			if ack := door.exchange(t, messages[i]); ack != "AA" {
+				t.Fatalf("with seed %d, message %d got %s", seed, i, ack)
+			}
+		}
+		if p := w.prescription(); fmt.Sprint(p.Quantity, p.MaxDoses, " ", p.End) != "1 3 2027-01-06T08:00:00Z" {
+			t.Fatalf("seed %d left %+v", seed, p.Terms)
+		}
+	}
+}
+
+func TestAPartOfAnOrderBesideAResumptionKeepsItsStartAndItsDuration(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	w.want(course("ORC-9", "20270101080000", "TQ1-6", "5^d", "ORC-5", "HD"), "AA", "held")
+	w.want(status("RL", "31")+"TQ1|1||Q6H||||202701050800\r", "AE o1:conflict", "held")
+	w.want(status("RL", "31")+"TQ1|1||Q6H|||2^d\r", "AE o1:conflict", "held")
+	w.want(status("RL", "31")+"TQ1|1||Q6H|||5^d\r", "AA", "active")
+}
+
+func TestAChangeWithNoStartDoesNotCountAsOneBeforeADischarge(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	w.want(course("PV1-19", "next", "TQ1-7", "202701050800"), "AA", "active")
+	w.want(restating("XO", "10", "PV1-19", "next", "RXE-10", "1"), "AA", "active")
+	w.want(adt("A03", "PV1-19", "stay"), "AA", "active")
+}

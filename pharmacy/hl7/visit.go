@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 const hasLeft = "says that the patient has died or left"
@@ -25,6 +26,10 @@ func visitsIn(scope er7.Message) (found []field) {
 	}
 	return found
 }
+
+// onlyByAccount names the visit of a discharge that gives only its account. Several visits may share one,
+// so a prescription that has a visit's number is stopped by its account only then.
+func onlyByAccount(account field) string { return intake.NameFor("account", account.String()) }
 
 func (r *reading) disposition(f field) {
 	if !slices.Contains(staying, f.Part(1).String()) {

@@ -23,6 +23,9 @@ var outpatientClasses = []string{
 // IsOutpatient is given the wordings of a visit's class. One that is not known is taken for a stay, whose end stops more.
 func IsOutpatient(class ...string) bool { return isAnyOf(outpatientClasses, class) }
 
+// EarliestDeath is a year later than the usual fillers for an empty date, such as 1900 and 1970.
+const EarliestDeath = 2001
+
 // deaths has the codes and names of a death, in HL7's table 0112 and FHIR's DischargeDisposition.
 var deaths = []string{"20", "21", "22", "23", "24", "25", "26", "27", "28", "29", "40", "41", "42", "exp", "expired", "died", "dead", "deceased"}
 

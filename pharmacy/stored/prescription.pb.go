@@ -90,6 +90,9 @@ type Prescription struct {
 	// As_sent has the latest terms, if terms had to be worked out from them. Basis has those whose start they keep, if they give none.
 	AsSent *Terms `protobuf:"bytes,573,opt,name=as_sent,json=asSent,proto3" json:"as_sent,omitempty"`
 	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
+	// These likewise have the terms whose number of doses, and whose end, they keep.
+	DosesBasis *Terms `protobuf:"bytes,577,opt,name=doses_basis,json=dosesBasis,proto3" json:"doses_basis,omitempty"`
+	EndBasis   *Terms `protobuf:"bytes,578,opt,name=end_basis,json=endBasis,proto3" json:"end_basis,omitempty"`
 	// When a stop takes effect that was sent for later, or zero.
 	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
 	// Those who have sent its terms, one for each door. The JSON door and format 13 keep none, and any namespace then fits.
@@ -193,6 +196,20 @@ func (x *Prescription) GetAsSent() *Terms {
 func (x *Prescription) GetBasis() *Terms {
 	if x != nil {
 		return x.Basis
+	}
+	return nil
+}
+
+func (x *Prescription) GetDosesBasis() *Terms {
+	if x != nil {
+		return x.DosesBasis
+	}
+	return nil
+}
+
+func (x *Prescription) GetEndBasis() *Terms {
+	if x != nil {
+		return x.EndBasis
 	}
 	return nil
 }
@@ -382,10 +399,12 @@ type Terms struct {
 	MaxDoses int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
 	Visit    string                 `protobuf:"bytes,20,opt,name=visit,proto3" json:"visit,omitempty"`
 	// It is zero if that is the start.
-	BeginsNs      int64 `protobuf:"varint,21,opt,name=begins_ns,json=beginsNs,proto3" json:"begins_ns,omitempty"`
-	KeepsStart    bool  `protobuf:"varint,22,opt,name=keeps_start,json=keepsStart,proto3" json:"keeps_start,omitempty"`
-	LastsNs       int64 `protobuf:"varint,23,opt,name=lasts_ns,json=lastsNs,proto3" json:"lasts_ns,omitempty"`
-	UntilNs       int64 `protobuf:"varint,24,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`
+	BeginsNs      int64  `protobuf:"varint,21,opt,name=begins_ns,json=beginsNs,proto3" json:"begins_ns,omitempty"`
+	KeepsStart    bool   `protobuf:"varint,22,opt,name=keeps_start,json=keepsStart,proto3" json:"keeps_start,omitempty"`
+	LastsNs       int64  `protobuf:"varint,23,opt,name=lasts_ns,json=lastsNs,proto3" json:"lasts_ns,omitempty"`
+	UntilNs       int64  `protobuf:"varint,24,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`
+	KeepsLimits   bool   `protobuf:"varint,25,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
+	VisitAlias    string `protobuf:"bytes,26,opt,name=visit_alias,json=visitAlias,proto3" json:"visit_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +535,20 @@ func (x *Terms) GetUntilNs() int64 {
 		return x.UntilNs
 	}
 	return 0
+}
+
+func (x *Terms) GetKeepsLimits() bool {
+	if x != nil {
+		return x.KeepsLimits
+	}
+	return false
+}
+
+func (x *Terms) GetVisitAlias() string {
+	if x != nil {
+		return x.VisitAlias
+	}
+	return ""
 }
 
 // Written has the earliest start and the earliest as_of of all the terms that have named one visit, or none.
@@ -923,7 +956,7 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x91\x05\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xf3\x05\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
@@ -935,7 +968,10 @@ const file_prescription_proto_rawDesc = "" +
 	"discharged\x12$\n" +
 	"\rspans_restore\x18\xb0\x0e \x01(\bR\fspansRestore\x12)\n" +
 	"\aas_sent\x18\xbd\x04 \x01(\v2\x0f.pharmacy.TermsR\x06asSent\x12&\n" +
-	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x12\x1f\n" +
+	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x121\n" +
+	"\vdoses_basis\x18\xc1\x04 \x01(\v2\x0f.pharmacy.TermsR\n" +
+	"dosesBasis\x12-\n" +
+	"\tend_basis\x18\xc2\x04 \x01(\v2\x0f.pharmacy.TermsR\bendBasis\x12\x1f\n" +
 	"\vstops_at_ns\x18\xbf\x04 \x01(\x03R\tstopsAtNs\x12,\n" +
 	"\asenders\x18\xd8\x04 \x03(\v2\x11.pharmacy.MentionR\asenders\x12(\n" +
 	"\x05early\x18\xd9\x04 \x03(\v2\x11.pharmacy.MentionR\x05early\x12!\n" +
@@ -952,7 +988,7 @@ const file_prescription_proto_rawDesc = "" +
 	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"U\n" +
 	"\aMention\x12 \n" +
 	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
-	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\x9d\x03\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\"\xe1\x03\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -968,7 +1004,10 @@ const file_prescription_proto_rawDesc = "" +
 	"\vkeeps_start\x18\x16 \x01(\bR\n" +
 	"keepsStart\x12\x19\n" +
 	"\blasts_ns\x18\x17 \x01(\x03R\alastsNs\x12\x19\n" +
-	"\buntil_ns\x18\x18 \x01(\x03R\auntilNs\"T\n" +
+	"\buntil_ns\x18\x18 \x01(\x03R\auntilNs\x12!\n" +
+	"\fkeeps_limits\x18\x19 \x01(\bR\vkeepsLimits\x12\x1f\n" +
+	"\vvisit_alias\x18\x1a \x01(\tR\n" +
+	"visitAlias\"T\n" +
 	"\aWritten\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\tR\x05visit\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x18\n" +
@@ -1041,22 +1080,24 @@ var file_prescription_proto_depIdxs = []int32{
 	5,  // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
 	4,  // 3: pharmacy.Prescription.as_sent:type_name -> pharmacy.Terms
 	4,  // 4: pharmacy.Prescription.basis:type_name -> pharmacy.Terms
-	3,  // 5: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
-	3,  // 6: pharmacy.Prescription.early:type_name -> pharmacy.Mention
-	2,  // 7: pharmacy.Prescription.wording:type_name -> pharmacy.Wording
-	4,  // 8: pharmacy.Wording.restates:type_name -> pharmacy.Terms
-	6,  // 9: pharmacy.Mention.status:type_name -> pharmacy.Status
-	7,  // 10: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	7,  // 11: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	7,  // 12: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0,  // 13: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	7,  // 14: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	9,  // 15: pharmacy.Course.listed:type_name -> pharmacy.Listed
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 5: pharmacy.Prescription.doses_basis:type_name -> pharmacy.Terms
+	4,  // 6: pharmacy.Prescription.end_basis:type_name -> pharmacy.Terms
+	3,  // 7: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
+	3,  // 8: pharmacy.Prescription.early:type_name -> pharmacy.Mention
+	2,  // 9: pharmacy.Prescription.wording:type_name -> pharmacy.Wording
+	4,  // 10: pharmacy.Wording.restates:type_name -> pharmacy.Terms
+	6,  // 11: pharmacy.Mention.status:type_name -> pharmacy.Status
+	7,  // 12: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	7,  // 13: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	7,  // 14: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0,  // 15: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	7,  // 16: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	9,  // 17: pharmacy.Course.listed:type_name -> pharmacy.Listed
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
