@@ -25,4 +25,4 @@ Notices had a reader of their own, and answered AA unless some branch objected. 
 A message that wins by its date is taken for the later, even if the one that it beats was dated to the minute. A FHIR Encounter that is reopened gets a 200 which says that it changes nothing.
 
 **Cost.** The readers grew by about 900 lines. A discharge is up to three commands: one for each of the visit's two numbers, and one for the end of a rough time. A hold that restates its order is two.
-`TestSpoiledMessagesAreReadAsTheyWere` has a new hash. The two builds' readings were compared, and differ only in frames that hold two messages, in messages that are partly stored, and in the sentence which says that a stop was made.
+`TestSpoiledMessagesAreReadAsTheyWere` has a new hash. The two builds' readings were compared, and differ only in frames that hold two messages and in the sentence which says that a stop was made.

@@ -6,6 +6,6 @@
 
 **Cause.** Only a refused cancellation was let through to the second ACK.
 
-**Fix.** A message of which a part is stored, and the rest refused for good, gets CA and then AE.
+**Fix.** Such a message gets its outcome in place of a commit code: AR while an order runs, and then AE. Our first fix gave CA and then AE. The outsider caught that, since CA promises that every order is stored.
 
-**Test.** `TestALateCancellationDoesNotKeepItsMessageFromCA`.
+**Test.** `TestAMessageWhoseDoseHasLeftGetsNoCE`.

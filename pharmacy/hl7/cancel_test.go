@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // Cancel answers as the order's id says.
@@ -147,7 +148,7 @@ func TestEachCodeThatWithdrawsAnOrderStopsIt(t *testing.T) {
 func TestALateCancellationDoesNotKeepItsMessageFromCA(t *testing.T) {
 	for text, want := range map[string]string{
 		message("d1") + "ORC|DC|late":          "CA / AE late:too_late",
-		message("d1", "taken"):                 "CA / AE o2:taken",
+		message("d1", "taken"):                 "AR o1:pending o2:taken",
 		message("unavailable") + "ORC|DC|late": "AR o1:unavailable late:too_late",
 	} {
 		if got := newFixture(t).exchange(t, edit(text, "MODE", "AL|AL")); got != want {
@@ -198,4 +199,10 @@ func TestASlowCellIsGivenLongerThanEnhancedModeWouldWait(t *testing.T) {
 			t.Errorf("got %s", got)
 		}
 	})
+}
+
+func TestAMessageWhoseDoseHasLeftGetsNoCE(t *testing.T) {
+	d := newCellDesk(t)
+	d.want(t, &settings.Tables{}, edit(message("d1", "d2"), "o2^", "o9^"), "AA")
+	d.want(t, &settings.Tables{}, edit(message("d1", "d3"), "o2^", "o9^", "MODE", "AL|AL"), "AE o9:taken")
 }

@@ -151,8 +151,8 @@ func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byt
 	} else {
 		x.admit(ctx, waits{later: outcomeWait})
 	}
-	switch admitted := x.admitted() || wants(onOutcome, false) && x.isPartlyStored(); {
-	case !admitted && onAccept == never:
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.onlyCancellationsRefused(); {
+	case !admitted && (onAccept == never || x.hasStoredAnOrder()):
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
 		return x.acknowledge(acceptCodes)
@@ -293,15 +293,20 @@ func (x *exchange) admitted() bool {
 	return true
 }
 
-// isPartlyStored reports whether some of the message is stored, and the rest is refused for good.
-// Only a CA is then true of it, and its second ACK tells of the rest.
-func (x *exchange) isPartlyStored() bool {
+// hasStoredAnOrder is asked of a message that is not all stored. CA would say that it is, and CE that none of it is, so it gets its outcome.
+func (x *exchange) hasStoredAnOrder() bool {
+	return slices.ContainsFunc(x.orders, func(o *order) bool { return !o.isStop() && (o.problem == nil || o.problem.admitted) })
+}
+
+// onlyCancellationsRefused reports whether all of the message is stored, but for some cancellations that are refused
+// for good. Only a CA is then true of it, and its second ACK tells of those.
+func (x *exchange) onlyCancellationsRefused() bool {
 	stored := false
 	for _, o := range x.orders {
 		switch {
 		case o.problem == nil, o.problem.admitted:
 			stored = true
-		case o.problem.again:
+		case o.problem.again, !o.cancels:
 			return false
 		}
 	}

@@ -147,7 +147,7 @@ func TestSpoiledMessagesAreReadAsTheyWere(t *testing.T) {
 	for seed := range uint64(40) {
 		sound += readSpoiled(t, doors, seed, hash)
 	}
-	const recorded = "716 sound, a281bfe8e3071dd3"
+	const recorded = "716 sound, 63f4fb12d4e90867"
 	if got := fmt.Sprintf("%d sound, %x", sound, hash.Sum(nil)[:8]); got != recorded {
 		t.Errorf("got %q, and it was %q: diff what both builds write with -spoiled-seeds=40, and record this only if each difference is meant", got, recorded)
 	}
