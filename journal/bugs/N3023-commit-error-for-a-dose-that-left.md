@@ -6,6 +6,7 @@
 
 **Cause.** Only a refused cancellation was let through to the second ACK.
 
-**Fix.** Such a message gets its outcome in place of a commit code: AR while an order runs, and then AE. Our first fix gave CA and then AE. The outsider caught that, since CA promises that every order is stored.
+**Fix.** A message of which a part is stored, and an order refused for good, gets its AE in place of any commit code.
+The first fix gave CA and then AE. The outsider caught that, since CA promises that every order is stored.
 
-**Test.** `TestAMessageWhoseDoseHasLeftGetsNoCE`.
+**Test.** `TestALateCancellationDoesNotKeepItsMessageFromCA`.

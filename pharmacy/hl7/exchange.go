@@ -151,8 +151,11 @@ func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byt
 	} else {
 		x.admit(ctx, waits{later: outcomeWait})
 	}
-	switch admitted := x.admitted() || wants(onOutcome, false) && x.onlyCancellationsRefused(); {
-	case !admitted && (onAccept == never || x.hasStoredAnOrder()):
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.isPartlyStored() && !x.hasRefusedOrder(); {
+	case !admitted && x.isPartlyStored():
+		x.await(ctx, outcomeWait)
+		return x.acknowledge(outcomeCodes)
+	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
 		return x.acknowledge(acceptCodes)
@@ -293,24 +296,23 @@ func (x *exchange) admitted() bool {
 	return true
 }
 
-// hasStoredAnOrder is asked of a message that is not all stored. CA would say that it is, and CE that none of it is, so it gets its outcome.
-func (x *exchange) hasStoredAnOrder() bool {
-	return slices.ContainsFunc(x.orders, func(o *order) bool { return !o.isStop() && (o.problem == nil || o.problem.admitted) })
-}
-
-// onlyCancellationsRefused reports whether all of the message is stored, but for some cancellations that are refused
-// for good. Only a CA is then true of it, and its second ACK tells of those.
-func (x *exchange) onlyCancellationsRefused() bool {
+// isPartlyStored reports whether some of the message is stored, and the rest is refused for good.
+// A CE is then false of it. So is a CA, which says that every order is stored, unless only cancellations are refused.
+func (x *exchange) isPartlyStored() bool {
 	stored := false
 	for _, o := range x.orders {
 		switch {
 		case o.problem == nil, o.problem.admitted:
 			stored = true
-		case o.problem.again, !o.cancels:
+		case o.problem.again:
 			return false
 		}
 	}
 	return stored
+}
+
+func (x *exchange) hasRefusedOrder() bool {
+	return slices.ContainsFunc(x.orders, func(o *order) bool { return o.problem != nil && !o.problem.admitted && !o.cancels })
 }
 
 // troubled returns the orders that have not dispensed. A refusal of the whole
