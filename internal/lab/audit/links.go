@@ -18,6 +18,7 @@ type link struct {
 
 // A linkChange is one link or unlink, with its resends.
 type linkChange struct {
+	of     *link
 	undoes bool
 	asOfNS int64
 	// sentUS is when it was first sent, and madeUS when it was first answered.
@@ -57,7 +58,7 @@ func (h *hospital) linkBetween(a, b string) *link {
 
 func (h *hospital) fileLink(a *answer) {
 	l := h.linkBetween(a.Request.Patient, a.Request.SameAs)
-	c := &linkChange{undoes: a.Op == opUnlink, asOfNS: parseTime(a.Request.OrderedAt).UnixNano(), sentUS: never, madeUS: never}
+	c := &linkChange{of: l, undoes: a.Op == opUnlink, asOfNS: parseTime(a.Request.OrderedAt).UnixNano(), sentUS: never, madeUS: never}
 	if i := slices.IndexFunc(l.changes, func(other *linkChange) bool { return other.undoes == c.undoes && other.asOfNS == c.asOfNS }); i >= 0 {
 		c = l.changes[i]
 	} else {
@@ -152,8 +153,18 @@ func (h *hospital) kinUntil(patient string, us int64) kin {
 // kinOfOrder has those that the order goes by.
 func (h *hospital) kinOfOrder(o *order) kin {
 	return h.kinOf(o.fields.Patient, func(c *linkChange) certainty {
-		return firstSure(c.byTime(period{o.sentUS, o.endedUS}), c.byPlace(placeOf(o.record)))
+		return firstSure(c.byTime(period{o.sentUS, o.endedUS}), firstSure(c.byPlace(placeOf(o.record)), c.byRelease(o)))
 	})
+}
+
+// byRelease is for a link that nothing places. A dose that left after its 200 goes by it, unless it may have been undone.
+func (c *linkChange) byRelease(o *order) certainty {
+	isBeforeRelease := func(a *answer) bool { return a.EndUS < o.unreleasedUS() }
+	mayUndo := func(other *linkChange) bool { return other.undoes && other.sentUS <= o.endedUS }
+	if o.released() && slices.ContainsFunc(c.settled, isBeforeRelease) && !slices.ContainsFunc(c.of.changes, mayUndo) {
+		return yes
+	}
+	return maybe
 }
 
 // kinOfRead is the same for a read, which comes after the order at its place. So may a change, before it or after.
