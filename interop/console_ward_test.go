@@ -218,6 +218,7 @@ func TestAPharmacistLinksPatientsAndReadsTheLedgerInChromium(t *testing.T) {
 		must(t, err)
 	}
 	must(t, s.client.Discharge(patient(t), "h017", "p-new", "v-17", time.Now().Add(-time.Hour)))
+	must(t, s.client.Discharge(patient(t), "h017", "p-gone", "v1", time.Now()))
 	s.browse(t, scene{"ward.cjs", "patients", nil}, asha)
 }
 

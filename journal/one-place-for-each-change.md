@@ -31,6 +31,8 @@ With the old rules put back, 27 of 300 fresh seeds of a ward failed, and none of
 
 The audit lost two allowances, for a total that changed when an order read again, and for links that differed between the check and the release.
 
+An independent model of whole stays, given dated unlinks, found a serial order for each of 531 on real processes, amid moves and a hanging cabinet. One run under `total` with every fault gave no verdict: after a crash of five its driver, which also relays the outside systems, slowed to a tenth, and the cause was not established. At under a third of the rate the same seed ran to its end, with no complaint about a link.
+
 ## A wrong guess
 
 The first test of N3000 passed without its fix. The order that should have been ahead stood aside, so it took the later position.

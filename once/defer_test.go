@@ -2,7 +2,9 @@ package once_test
 
 import (
 	"testing"
+	"time"
 
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
@@ -56,6 +58,44 @@ func TestADeferrableCallIsDeferredThoughItIsTheTasksOnlyCall(t *testing.T) {
 	for _, id := range []string{"1", "2"} {
 		c.reply(id, notify, yes)
 		c.want(id, "done")
+	}
+}
+
+func TestAStopReachesATaskWhoseOnlyCallCouldBeDeferred(t *testing.T) {
+	type terms struct{ Stopped bool }
+	mandates := once.NewDocket[terms, int]("mandates", once.DocketRules[terms]{
+		Merge: func(into once.Filed[terms], _ *terms) error {
+			into.Terms.Stopped = true
+			return nil
+		},
+		Judge: func(f once.Filed[terms]) once.Standing { return once.Standing{Stopped: f.Terms.Stopped} },
+	})
+	sent := once.NewHistory[int]("sent")
+	for name, stop := range map[string]*wire.Revise{
+		"docket":  {State: "+mandates"},
+		"cut-off": {State: subjects.Table, Change: wire.Marshal(&wire.SubjectChange{CutOff: "closed"})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now, app := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), mailing
+			app.Dockets, app.Subjects.Histories = []once.AnyDocket{mandates}, []once.AnyTable{sent}
+			app.Plan = func(p *once.Plan, r transfer) {
+				mailing.Plan(p, r)
+				p.About(r.From)
+				if p.Dated(now); name == "docket" {
+					mandates.Claim(p, r.From)
+				} else {
+					sent.Claim(p, r.From, "")
+				}
+			}
+			c := startWithMailAway(t, app)
+			c.submit("1", transfer{"a", "b", 5})
+			c.ticks(10)
+			stop.Tenant, stop.Key, stop.DatedNs = "t", "a", now.Add(time.Second).UnixNano()
+			c.commit(&wire.Command{Kind: &wire.Command_Revise{Revise: stop}})
+			c.bringMailBack()
+			c.want("1", "failed: cancelled")
+			c.wantSent("mail")
+		})
 	}
 }
 

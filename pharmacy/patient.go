@@ -187,6 +187,8 @@ type Patient struct {
 	Links      []*Linkage    `json:"links"`
 	Discharges []*Discharged `json:"discharges"`
 	Unsettled  bool          `json:"unsettled,omitempty"`
+	// DischargedAt is the latest discharge of any id that it is, or has been, linked with.
+	DischargedAt time.Time `json:"discharged_at,omitzero"`
 }
 
 // Patient reads any id, since a cell has no list of patients.
@@ -195,7 +197,7 @@ func (s Service) Patient(ctx context.Context, grant once.Grant, hospital, id str
 	if err != nil {
 		return nil, err
 	}
-	p := &Patient{hospital, id, idsOf(id, r), []*Linkage{}, []*Discharged{}, r.Unsettled}
+	p := &Patient{hospital, id, idsOf(id, r), []*Linkage{}, []*Discharged{}, r.Unsettled, r.CutOff}
 	for _, other := range p.IDs {
 		if said, isDirect := r.Links[other]; isDirect && !said.Undone {
 			link, _ := Link{Hospital: hospital, Patient: id, SameAs: other}.show(r, nil)

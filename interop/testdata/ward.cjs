@@ -296,6 +296,11 @@ play({
     await fill(page, 'Patient id', 'p-new');
     await page.keyboard.press('Enter');
     for (const text of ['no other id', 'v-17', 'None counts']) await see(page, text);
+    await fill(page, 'Another id', 'p-gone');
+    await page.keyboard.press('Enter');
+    await see(page, 'p-gone was discharged on');
+    await press(page, button(page, 'Go back'));
+    await page.getByLabel('Another id').clear();
     await fill(page, 'Another id', 'p-ada');
     await page.keyboard.press('Enter');
     await fill(page, 'Why are they', hostile);
@@ -303,6 +308,7 @@ play({
     await told(page, 'They are linked');
     await see(row(page, 'p-ada'), hostile);
     await see(row(page, 'o-first'), 'd0003');
+    await lacks(page, 'A link has brought');
     await look(page, 'linked');
     await press(page, button(page, 'Unlink'));
     await fill(page, 'Why are they', 'twins');

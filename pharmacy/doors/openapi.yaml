@@ -1407,6 +1407,7 @@ components:
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         links: {type: array, items: {$ref: "#/components/schemas/Linkage"}}
         discharges: {type: array, items: {$ref: "#/components/schemas/Discharged"}}
+        discharged_at: {type: string, format: date-time, description: "The latest discharge of any id that it is, or has been, linked with."}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
     MovementKind: {type: string, enum: [taken, returned, wasted]}
     Effect: {type: string, enum: [new_dose, same_dose, came_off, none], description: What a movement has done to the patient's doses.}

@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -23,9 +24,15 @@ func (c call) deferrable() bool {
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
+// One that a docket or a cut-off may stop does not commit: it would leave the lanes in which a stop finds it.
 func (t liveTask) mayCommitUnsent() (unsent bool) {
 	if !t.engine.pass.commitAsked || !t.canFail() {
 		return false
+	}
+	for i := range t.claims() {
+		if subjects.MayStop(t.engine.rules, t.plannedClaim(i)) {
+			return false
+		}
 	}
 	for i := range t.callCount() {
 		if call := t.call(i); call.unfinished() && t.hasMade(i) {

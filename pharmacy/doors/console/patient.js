@@ -8,7 +8,7 @@ import { capital, moment } from './words.js';
 
 /**
  * @typedef {{same_as: string, as_of: string, why: string, by: string}} Link
- * @typedef {{hospital: string, patient: string, ids: string[], links: Link[], discharges: {visit: string, at: string, by: string}[], unsettled?: boolean}} Patient
+ * @typedef {{hospital: string, patient: string, ids: string[], links: Link[], discharges: {visit: string, at: string, by: string}[], discharged_at?: string, unsettled?: boolean}} Patient
  * @typedef {{order_id: string, drug: string, quantity: number, admitted_at: string}} Dose
  * @typedef {import('./hospital.js').Cell} Cell
  */
@@ -48,12 +48,13 @@ function form(hospital) {
 const mayYetLeave = 'A dose that was checked before this may yet leave.';
 
 /** @type {(p: Patient, cell: Cell) => unknown[]} */
-function details({ hospital, patient, ids, links, discharges, unsettled }, cell) {
+function details({ hospital, patient, ids, links, discharges, discharged_at: dischargedAt, unsettled }, cell) {
   const others = ids.filter((id) => id !== patient);
   const unlink = (/** @type {Link} */ link) => h('button', { id: `unlink-${link.same_as}`, onclick: () => confirm(hospital, patient, link.same_as, cell, link) }, 'Unlink…');
   return [
     unsettled && h('p', { class: 'note warn' }, mayYetLeave),
     h('p', { class: 'lead' }, others.length === 0 ? 'This patient has no other id.' : ['The same patient as ', others.flatMap((id, i) => [i > 0 && ', ', patientLink(hospital, id, 'id')]), '.']),
+    dischargedAt && dischargedAt !== discharges[0]?.at && h('p', { class: 'note' }, `A link has brought this patient a discharge of ${moment(dischargedAt)}.`),
     links.length > 0 && table(links.map((link) => ({
       'Linked with': link.same_as, 'As of': moment(link.as_of), By: link.by, Undo: latest(cell).user.may_resolve && unlink(link), Why: link.why,
     }))),
@@ -74,17 +75,30 @@ const acts = {
 };
 
 /**
+ * It says which discharges a link would bring to either id, since nothing takes those back.
+ * @type {(hospital: string, ids: string[]) => Promise<unknown[]>}
+ */
+async function dischargesShared(hospital, ids) {
+  const answers = await Promise.all(ids.map((id) => ask(pathAt(hospital, 'patients', id))));
+  const warn = (/** @type {string} */ fact, /** @type {string} */ effect) => h('p', { class: 'note warn' }, h('b', null, fact), effect);
+  if (answers.some(({ status }) => status !== 200)) return [warn('Their discharges could not be read. ', 'If either id was discharged, linking may stop the other\'s prescriptions for good.')];
+  const times = answers.map(({ body }) => body.discharged_at);
+  return ids.map((id, i) => times[i] && times[0] !== times[1] &&
+    warn(`${id} was discharged on ${moment(times[i])}. `, `Linking applies that to ${ids[1 - i]} too, and can stop its earlier prescriptions for good.`));
+}
+
+/**
  * It links two ids, or undoes the link that is shown. That is dated when its dialog opens, so that it can't undo
  * a link which the person has not seen, and after the shown one, whose sender's clock may be ahead.
- * @type {(hospital: string, patient: string, other: string, cell: Cell, shown?: Link) => void}
+ * @type {(hospital: string, patient: string, other: string, cell: Cell, shown?: Link) => Promise<void>}
  */
-function confirm(hospital, patient, other, cell, shown) {
+async function confirm(hospital, patient, other, cell, shown) {
   const method = shown ? 'DELETE' : 'PUT';
   const { verb, done, linked, effect } = acts[method];
   const query = shown ? `?as_of=${new Date(Math.max(latest(cell).at_ms, Date.parse(shown.as_of) + 1)).toISOString()}` : '';
   askWhy({
     question: `${verb} ${patient} and ${other}?`,
-    about: h('p', { class: 'lead' }, effect),
+    about: [h('p', { class: 'lead' }, effect), ...(linked ? await dischargesShared(hospital, [patient, other]) : [])],
     label: `Why are they ${done}?`, hint: `This is kept under the name ${latest(cell).user.name}.`, action: `${verb} the ids`,
     async send(/** @type {string} */ why) {
       const said = JSON.stringify({ why, ...(linked && { as_of: new Date(latest(cell).at_ms) }) });

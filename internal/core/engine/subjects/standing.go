@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -18,6 +19,11 @@ type Rules interface {
 // IsKeyOf reports whether a subject is the key of the claim.
 func IsKeyOf(rules Rules, claim planning.Claim) bool {
 	return claim.History && slices.Contains(rules.BySubject(), claim.State)
+}
+
+// MayStop reports whether a client's change may stop the tasks that have the claim.
+func MayStop(rules Rules, claim planning.Claim) bool {
+	return docket.IsTable(claim.State) || IsKeyOf(rules, claim)
 }
 
 // StandingFor returns what a task with that plan goes by, or nil if that is nothing.
