@@ -157,6 +157,7 @@ func (c *course) count(t *once.Task, o *order) {
 	if o.prescription == "" {
 		return
 	}
+	c.noteReplayed(o, t.AdmittedAt())
 	tally := c.Tally
 	admittedMS := t.AdmittedAt().UnixMilli()
 	c.add(t.AdmittedAt())

@@ -65,6 +65,7 @@ func (c course) judgeEarly(own string) {
 	if terms == nil {
 		return
 	}
+	c.judgeReplayed(own)
 	c.Tally.Listed = slices.DeleteFunc(c.Tally.Listed, func(dose *stored.Listed) bool {
 		if !isEarly(dose) {
 			return false
@@ -79,6 +80,37 @@ func (c course) judgeEarly(own string) {
 		}
 		return false
 	})
+}
+
+// noteReplayed comes before a dose is counted. With no terms, which only a replay allows, the id may be that of a course long over.
+func (c course) noteReplayed(o *order, at time.Time) {
+	if c.Terms.Terms != nil {
+		return
+	}
+	if earlier := c.Tally.Replayed; earlier != nil && earlier.Drug != o.chartedDrug() {
+		c.startAfresh() // No prescription changes its drug.
+	}
+	c.Tally.Replayed = &stored.Listed{Patient: o.patient, Drug: o.chartedDrug(), AtMs: at.UnixMilli()}
+}
+
+// judgeReplayed drops the doses of an earlier prescription that had the id. Another patient id alone is no proof, since a restore loses links.
+func (c course) judgeReplayed(own string) {
+	last, terms := c.Tally.Replayed, c.Terms.Terms
+	if last == nil {
+		return
+	}
+	isItsPatient := last.Patient == terms.Patient || last.Patient == own || slices.Contains(c.Subject.Linked, last.Patient)
+	isAnothers := !isItsPatient && time.UnixMilli(last.AtMs).Before(earliestStart(c.Terms))
+	if c.Tally.Replayed = nil; isAnothers || last.Drug != drugcode.Canonical(terms.Drug) {
+		c.startAfresh()
+	}
+}
+
+// startAfresh keeps only the removals that wait for the terms.
+func (c course) startAfresh() {
+	early := slices.DeleteFunc(c.Tally.Listed, func(dose *stored.Listed) bool { return !isEarly(dose) })
+	c.Tally.Reset()
+	c.Tally.Listed = early
 }
 
 // earlyDoses counts those that wait for the terms, and have not wholly come off.

@@ -722,6 +722,8 @@ type Course struct {
 	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	// pharmacy/coursedoses.go explains these.
 	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The latest dose that a replay counted while there were no terms, with its patient and drug, until terms have judged it.
+	Replayed *Listed `protobuf:"bytes,1840,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
 	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -796,6 +798,13 @@ func (x *Course) GetAccepted() []string {
 func (x *Course) GetListed() []*Listed {
 	if x != nil {
 		return x.Listed
+	}
+	return nil
+}
+
+func (x *Course) GetReplayed() *Listed {
+	if x != nil {
+		return x.Replayed
 	}
 	return nil
 }
@@ -995,7 +1004,7 @@ const file_prescription_proto_rawDesc = "" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
 	"\x02ns\x18\x02 \x01(\x12R\x02ns\x12\x1e\n" +
-	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\xdd\x01\n" +
+	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\x8c\x02\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x18\n" +
@@ -1003,7 +1012,8 @@ const file_prescription_proto_rawDesc = "" +
 	"\n" +
 	"dropped_ms\x18\x15 \x01(\x03R\tdroppedMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
-	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12\x1b\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12-\n" +
+	"\breplayed\x18\xb0\x0e \x01(\v2\x10.pharmacy.ListedR\breplayed\x12\x1b\n" +
 	"\bremovals\x18\x82\v \x03(\aR\bremovalsJ\x04\b\x05\x10\x06\"\xfd\x01\n" +
 	"\x06Listed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
@@ -1062,11 +1072,12 @@ var file_prescription_proto_depIdxs = []int32{
 	0,  // 13: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
 	7,  // 14: pharmacy.Status.as_of:type_name -> pharmacy.Moment
 	9,  // 15: pharmacy.Course.listed:type_name -> pharmacy.Listed
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 16: pharmacy.Course.replayed:type_name -> pharmacy.Listed
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }

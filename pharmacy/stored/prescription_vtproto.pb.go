@@ -643,6 +643,18 @@ func (m *Course) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replayed != nil {
+		size, err := m.Replayed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x73
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Removals) > 0 {
 		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -1087,6 +1099,10 @@ func (m *Course) SizeVT() (n int) {
 	}
 	if len(m.Removals) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Removals)*4)) + len(m.Removals)*4
+	}
+	if m.Replayed != nil {
+		l = m.Replayed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3031,6 +3047,42 @@ func (m *Course) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Removals", wireType)
 			}
+		case 1840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replayed == nil {
+				m.Replayed = &Listed{}
+			}
+			if err := m.Replayed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -252,3 +252,19 @@ func TestACoursesOldDoseInAnotherCellCountsIfItCameAfterTheBackup(t *testing.T) 
 	w.prescribe(start, 1)
 	w.giveDose("next", et.Priced, "rejected course_complete")
 }
+
+func TestAnExpiredCoursesDosesDoNotCountTowardAnotherThatHasItsID(t *testing.T) {
+	for _, was := range [][2]string{{`"ann"`, `"bob"`}, {`"saline"`, `"aspirin"`}} {
+		w := newWard(t)
+		backup := w.Backup()
+		w.prescribe(w.Now, 1)
+		w.giveDose("old", et.Free, "dispensed")
+		w.logs["cabinet"][0] = strings.Replace(w.logs["cabinet"][0], was[0], was[1], 1)
+		w.Tick(et.Retention + time.Hour)
+		w.restore(backup)
+		w.unfence()
+		w.prescribe(w.Now, 1)
+		w.giveDose("first", et.Free, "dispensed")
+		w.giveDose("second", et.Free, "rejected course_complete")
+	}
+}
