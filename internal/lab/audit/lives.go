@@ -105,10 +105,15 @@ func (p *prescription) mayEndUS(sinceUS int64) int64 {
 // counts says whether a dose was released since this life began.
 func (p *life) counts(dose *order) certainty {
 	switch {
-	case dose.sentUS >= p.fromUS && !slices.Contains(p.unsure, dose):
+	case dose.sentUS >= p.fromUS && (!slices.Contains(p.unsure, dose) || p.wasCountedUnderTerms(dose)):
 		return yes
 	case dose.endedUS < p.fromUS:
 		return no
 	}
 	return maybe
+}
+
+// wasCountedUnderTerms is true of a removal that came after the terms, and whose record says that it counts. No later link changes that.
+func (p *life) wasCountedUnderTerms(m *order) bool {
+	return m.resolved() != nil && slices.ContainsFunc(p.messages, func(terms *message) bool { return terms.Status == "" && terms.doneUS < m.sentUS })
 }
