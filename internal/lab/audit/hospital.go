@@ -64,6 +64,8 @@ type order struct {
 	seenUS   int64 // end of the first answer with a record
 	placedUS int64 // end of the first answer with a position
 	endedUS  int64 // end of the first answer with a final record
+	// rivals has the quantity of each sending that may be the one admitted, if it is a movement with no record.
+	rivals []int
 }
 
 func (o *order) state() string {

@@ -43,6 +43,32 @@ func (r *record) asOrder() error {
 	return nil
 }
 
+// inferMovement is inferFields for a movement. That counts whether or not it makes a call, so the logs may not tell its sendings apart.
+// It takes the first that they don't rule out, and keeps the quantities of all such.
+func (o *order) inferMovement() {
+	isRuledOut := func(a *answer) bool {
+		entry := o.actions[register]
+		cameBefore := func(done *action) bool { return done != nil && done.atUS != 0 && done.atUS < a.StartUS }
+		return entry != nil && entry.request.Quantity != a.Request.Quantity || slices.ContainsFunc(o.actions[:], cameBefore)
+	}
+	sent := slices.DeleteFunc(slices.Clone(o.answers), func(a *answer) bool { return a.Op != opOrder || a.refused() })
+	if possible := slices.DeleteFunc(slices.Clone(sent), isRuledOut); len(possible) > 0 {
+		sent = possible
+	}
+	slices.SortStableFunc(sent, func(a, b *answer) int { return cmp.Compare(a.StartUS, b.StartUS) })
+	for _, a := range slices.Backward(sent) {
+		o.fields, o.rivals = a.Request, append(o.rivals, a.Request.Quantity)
+	}
+}
+
+// quantities returns the least and the most that its quantity can be.
+func (o *order) quantities() (least, most int) {
+	if len(o.rivals) == 0 {
+		return o.fields.Quantity, o.fields.Quantity
+	}
+	return slices.Min(o.rivals), slices.Max(o.rivals)
+}
+
 func (o *order) effect() string {
 	if r := o.resolved(); r != nil {
 		return r.Effect
@@ -115,14 +141,15 @@ func (h *hospital) fileMovement(m *order) {
 
 // left returns the least and the most that remains of a dose, given which movements have come and whose lines are read.
 func (dose *order) left(hasCome func(*order) certainty) (least, most int) {
-	least, most = dose.fields.Quantity, dose.fields.Quantity
+	least, most = dose.quantities()
 	for _, m := range dose.movements {
 		switch min(m.has(cameOff), hasCome(m)) {
 		case yes:
 			most -= m.fields.Quantity
 			fallthrough
 		case maybe:
-			least -= m.fields.Quantity
+			_, mostOff := m.quantities()
+			least -= mostOff
 		}
 	}
 	return max(0, least), most

@@ -28,6 +28,8 @@ func (o *order) summarize() {
 	}
 	if o.record != nil {
 		o.fields = o.record.Request
+	} else if o.isMovement() {
+		o.inferMovement()
 	} else {
 		o.inferFields()
 	}
