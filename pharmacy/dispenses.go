@@ -26,7 +26,7 @@ const maxFormerIDs = 128
 func (s Service) IDsOf(ctx context.Context, grant once.Grant, hospital, patient string, former bool) ([]string, error) {
 	ids := []string{patient}
 	for i := 0; i < len(ids); i++ {
-		subject, err := s.ReadSubject(ctx, grant, once.Query{Tenant: hospital, Key: ids[i], What: "doses"})
+		subject, err := s.ReadSubject(ctx, grant, once.Query{Tenant: hospital, Key: ids[i], What: "patient"})
 		switch {
 		case err != nil, len(ids) > maxFormerIDs:
 			return nil, err
