@@ -23,7 +23,7 @@ func TestAMovementIsReadAsAnOrderIsOrRefusedByName(t *testing.T) {
 	door := b.door()
 	door.service = b
 	for _, fields := range [][]string{
-		{}, {"RQD-5", "8", "RQD-6", "mg"}, {"ZPM-10", "", "RQD-5", "8", "RQD-6", "^mg"}, {"ZPM-10", "-8^mg&milligram&UCUM"}, {"ORC-1", "SC", "ORC-5", "CM"},
+		{}, {"RQD-5", "8", "RQD-6", "mg"}, {"ZPM-10", "", "RQD-5", "8", "RQD-6", "^mg"}, {"ZPM-10", "-8^mg&milligram&UCUM"}, {"ORC-5", "CM"}, {"ORC-1", "SC", "ORC-5", "CM"},
 		{"ZPM-3", "", "PV1-3", "4W^c1"}, {"NTE-3", "a line\nbreak"},
 	} {
 		b.told = nil
