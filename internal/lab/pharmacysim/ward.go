@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/history"
@@ -19,9 +21,12 @@ import (
 var Ward = func() *workload.Workload {
 	load := *Prescribing
 	load.Draw, load.Rival, load.Revise, load.ShowDocket, load.AfterReplay = drawOrderOrMovement, wardRival, drawWardChange, showWardDocket, checkWardAfterReplay
-	load.Undated, load.Guessing = true, nil
+	load.Undated, load.Guessing, load.Found = true, nil, doseFound
 	return &load
 }()
+
+// doseFound is the one that a movement which names only its prescription has come off. It needs that dose's price.
+func doseFound(notes []byte) string { return gjson.Get("{"+string(notes)+"}", "dose").Str }
 
 // Movement returns the request for one, which must be well formed.
 func Movement(m history.Request) workload.Request {

@@ -170,6 +170,11 @@ func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
 			places = append(places, place{task.Tenant + " has the replies of " + plan.Names, false})
 		}
 	}
+	if w.load.Found != nil && plan.Fact && !task.HoldsClaims { // The same goes for the one that it has found in place of a name.
+		if found := w.load.Found(task.Notes); found != "" {
+			places = append(places, place{task.Tenant + " has the replies of " + found, false})
+		}
+	}
 	if plan.Fact { // Its calls hold up nobody, and wait for nobody.
 		return places
 	}

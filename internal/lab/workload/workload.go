@@ -50,6 +50,8 @@ type Workload struct {
 	Shortens func(terms []byte) time.Duration
 	// AuditsRepeats says that Audit heeds Evidence.Repeatable.
 	AuditsRepeats bool
+	// Found, unless nil, is given a fact's notes. It returns the id of the task that the fact has found for itself, or "".
+	Found func(notes []byte) string
 	// Favoured names the systems that faults strike twice as often.
 	Favoured []string
 	// Decisive names the call after which a task can no longer fail. Before they make
