@@ -43,6 +43,14 @@ func CarriesItsFirst(task *wire.Task) bool {
 // isOvertaking tells such a cancellation from a record, which always has a position.
 func IsOvertaking(task *wire.Task) bool { return task.Cancellation != nil && task.Position == 0 }
 
+// BarsOf counts those of a record that has no task, and only bars its id. See engine/identity.
+func BarsOf(record *wire.Task) int {
+	if !IsOvertaking(record) {
+		return 0
+	}
+	return len(record.Cancellation.Bars)
+}
+
 // isTaskless is true of all that has that class.
 func IsTaskless(task *wire.Task) bool { return IsOvertaking(task) || isNameEntry(task) }
 

@@ -253,6 +253,12 @@ func (cp *Copier) isKeptLonger(record *wire.Task) bool {
 		return true
 	}
 	held := cp.decode(at.Encoded)
+	switch heldBars, bars := ondisk.BarsOf(held), ondisk.BarsOf(record); {
+	case heldBars > 0 && bars != heldBars: // Whatever has come under the id since has taken their place, however far ahead they were renewed.
+		return bars == 0 || bars > heldBars || ondisk.KeptFromMS(record) > ondisk.KeptFromMS(held)
+	case heldBars == 0 && bars > 0: // They are the earlier, unless they were first made after that.
+		return record.EndedMs > ondisk.KeptFromMS(held)
+	}
 	return ondisk.KeptFromMS(record) > ondisk.KeptFromMS(held)
 }
 
