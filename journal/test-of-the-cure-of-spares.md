@@ -1,6 +1,6 @@
 # Test of the change to spares
 
-Real processes, on the fourth build of `next` (build cef549aacfa433b6).
+Real processes, on a build with the cure of B175 (cef549aacfa433b6).
 
 ## Finds
 
