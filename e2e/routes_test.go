@@ -22,6 +22,7 @@ var clientPattern = regexp.MustCompile(`/client|/onceclient$|/node/callee$`)
 // notRoutes look like routes, but are prefixes or parts of one.
 var notRoutes = []string{
 	"/console", "/console/", "/fhir/", "/healthz", "/metrics", "/readyz", "/v1/refusals", "/v1/hospitals/{hospital}/orders", "/v1/hospitals/{hospital}/orders/{order_id}",
+	"/v1/hospitals/", "/v1/moves", "/v1/placement", "/v1/status", "/v1/stream",
 	"GET /v1/hospitals/{hospital}/state/", // The pharmacy lists no table in App.Readable.
 }
 
