@@ -27,6 +27,18 @@ The stop was not timed with 14 million orders. Its work is that of [the last con
 Three tested a0470668: [the core](fifth-test-of-the-core.md), [the clients and connectors](fifth-test-of-the-clients-and-connectors.md) and [the operator's tools](fifth-test-of-the-operators-tools.md). They found 17 bugs.
 Four then tested the cures: [links and movements](test-of-the-cures-of-links-and-movements.md), [spares](test-of-the-cure-of-spares.md), [numbers and notices](test-of-the-cures-of-numbers-and-notices.md), and [restores and `forward`](test-of-the-cures-of-restores-and-forward.md).
 They found 37, of which about half were made by the cures. A [review of the changed checks](review-of-changed-checks.md) found three that had become weaker, and one lost record.
+An eighth [tested the last fixes](test-of-the-last-fixes-of-format-14.md), and found N3260 to N3262. They are open, and a fix made N3260.
+
+## What it cost
+
+`unidose-lab bench capacity --rate 3000 --skew 1` ran three times on each build by turns, on a quiet machine of 32 cores. No difference shows.
+
+| Build | Added wait, p99 | CPU-s for 1,000 orders |
+| --- | --- | --- |
+| a0470668 | 18.1 ms (16.0 to 19.5) | 1.28 (1.22 to 1.36) |
+| 32c87f8e | 17.0 ms (16.0 to 18.0) | 1.28 (1.24 to 1.37) |
+
+Those are plain orders. Prescriptions, movements, the other doors and the highest rate were not timed.
 
 ## What we learned
 
@@ -37,13 +49,18 @@ They found 37, of which about half were made by the cures. A [review of the chan
 - **A checker that asks the rules can go blind when they change.** The serial check asked how long a prescription is kept by sending an empty change. Once that was refused, it let any prescription vanish. Only its own test of a broken run noticed.
 - **N3042's recount of old doses had five bugs of its own,** and two are open. It works from the logs by task, where it should keep a tally by course.
 - The new sweeps with visits and shared numbers failed about one seed in 300 at first. Sweep them for longer.
+- **The step of the race detector is the only one that runs all of `e2e`.** It first ran on the merged code at the very end, and a test of routes failed. Mending that changed the draw. Run it an hour earlier.
+- The simulator's step takes over 170 CPU-minutes, and keeps only about 13 cores busy. Its sweeps fail in its first third, so a run of that third shows which seeds a draw will need.
 - One seed's bug was mended twice at once (N3120). Say which seeds are taken.
 - Go's build cache grew by 3 GB a minute under eight builders. Deleting what had not been read for some minutes kept the disk alive, and `-trimpath` let the checkouts share the rest.
 
 ## What is left
 
-- The wrong answers in the known issues, N3071 and N3060 first. Their files say what to try.
+- The wrong answers in the known issues, N3071, N3260 and N3060 first. Their files say what to try.
 - The bugs at the limits: B203 to B211, B219 to B221, B227, B228, B230, B231, K9 and K12.
 - Sixteen open bugs, marked † there, have no reproduction. The contradictions in the manual, and the loosened checks K31 to K43, were not looked at.
+- Four seeds are open: N3102, N3220, N3310 and N3311.
+- The stays model ran 531 stays on real processes, of the 5,000 that are asked for. A storm under `total` left seven untraced complaints, of `other_dose` where the model expects `unknown_dose`. Another slowed tenfold after a crash of all five, perhaps in its driver.
+- By reading only, a discharge can get 200 while an order still releases its dose. It takes a link, terms moved to the other id, an unlink and that id's discharge, all while the order waits.
 - The audit does not demand that a link's answer names its position.
 - The product grew, where this round should leave it smaller. The engine's own package is within its old limits.
