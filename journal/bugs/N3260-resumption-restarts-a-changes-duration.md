@@ -13,3 +13,5 @@ It gets AA, the end moves three days on, and a dose leaves. If the duration came
 
 **Fix to try.** Count a kept duration from the start that held at the XO's own `as_of`: keep, beside `EndBasis`, the latest terms with a start that are no later than it.
 Simpler: while `EndBasis` has `KeepsStart` and a duration, let a later resumption's start not be the basis of that duration, or refuse such an RL by name.
+
+The first depends on the order of arrival if the NW comes between the RL and the XO, since its start is gone by then. A fourth basis in `bases` would not: the latest terms that have a start and are no resumption without an end. It needs a stored field.
