@@ -160,7 +160,12 @@ func TestARestoredCellNeedsNoSpareAndASparesNewerDiskCanBePutBack(t *testing.T) 
 	c.unidose("backup", c.deployment.Dir, "--to", place)
 	newer := newOrder("newer", "ann", "d0005", 1)
 	c.caller.place(holder, newer)
+	// One disk may lack the last entry that a shim saw, and then the cell is rightly fenced. A read brings this one past those.
+	shims := []string{"shim-formulary", "shim-cabinet", "shim-billing", "shim-register"}
+	c.kill(shims...)
+	wantAnswer(t, c.caller.get(holder, newer), http.StatusOK, "dispensed")
 	c.kill("a-spare1", "a-spare2", "a-spare3", "a2", "a3", "a4", "a5")
+	c.restart(shims...)
 	aside := c.copyDisks(holder)
 	for _, machine := range c.deployment.Cells[0].Machines() {
 		must(t, os.RemoveAll(machine.Data))

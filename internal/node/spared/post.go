@@ -86,8 +86,10 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 		return nil, err
 	}
 
+	// The tracker dials before any replica has read its log, so the machine keeps the revocations beside that.
+	stopRemembering := p.Identity.Remember(filepath.Join(own.Data, store.RevokedFile))
 	ctx, stop := context.WithCancel(context.Background())
-	p.Tracker, p.close = NewTracker(ctx, p.Identity), stop
+	p.Tracker, p.close = NewTracker(ctx, p.Identity), func() { stop(); stopRemembering() }
 	p.machine, p.cell, p.holders = machine, cell.Name, holders
 	p.Term, p.endTerm = context.WithCancel(context.Background())
 	p.follow(file)

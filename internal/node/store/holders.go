@@ -19,8 +19,11 @@ import (
 // The holders belong to the machine, and outlast its disk. See package succession.
 const holdersFile = "holders"
 
+// RevokedFile has the revoked keys that the machine has heard of.
+const RevokedFile = "revoked.json"
+
 // besideDisk is what a data folder may have that is no part of a disk. A new volume has the first.
-var besideDisk = []string{"lost+found", holdersFile, holdersFile + ".new"}
+var besideDisk = []string{"lost+found", holdersFile, holdersFile + ".new", RevokedFile, RevokedFile + ".new"}
 
 // markerName is the machine's, since two that have had one name may share a marker_dir.
 func (o Options) markerName() string { return o.Deployment + "-" + cmp.Or(o.Machine, o.Name) }

@@ -12,7 +12,7 @@ import (
 
 const rememberInterval = 200 * time.Millisecond
 
-// Remember is for a node that has no log. It learns the revocations in a file of the
+// Remember is for a node that has no log open. It learns the revocations in a file of the
 // node's own, and keeps that file up to date until stop is called. A file that is lost
 // or damaged stops nothing: the node then depends on the others to tell it.
 func (id *Identity) Remember(path string) (stop func()) {
