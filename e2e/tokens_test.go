@@ -162,7 +162,8 @@ func TestACellWithNoMajorityKnowsItsOperatorButNotARevokedOne(t *testing.T) {
 	c.revoke(c.laptop(), "thief")
 	c.as(thief).wantRead(http.StatusUnauthorized, "a1", "a2")
 	c.kill("a4", "a5")
-	must(t, os.RemoveAll(c.deployment.MarkerDir)) // The machine of a3 was rebooted.
+	// The machine of a3 was rebooted. The two that run may write a marker meanwhile.
+	eventually(t, func() error { return os.RemoveAll(c.deployment.MarkerDir) })
 	c.restart("a3")
 	eventually(t, func() error {
 		if got := c.caller.send("a3", http.MethodGet, "/metrics", nil); !strings.Contains(string(got.body), `peer="a1",zone="`+c.member("a3").Zone+`"} 1`) {
