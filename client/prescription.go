@@ -23,6 +23,8 @@ type Terms struct {
 	EveryS   int `json:"every_s,omitempty"`
 	EarlyS   int `json:"early_s,omitempty"`
 	MaxDoses int `json:"max_doses,omitempty"`
+	// Visit, unless empty, is the one that they were written for: see [Client.EndVisit].
+	Visit string `json:"visit,omitempty"`
 }
 
 // PrescriptionStatus says whether doses may be taken under one.
@@ -50,6 +52,7 @@ type Prescription struct {
 	// Doses counts those that have been released under it.
 	Doses int `json:"doses"`
 	// Unsettled says that it is held or stopped, but that a dose may yet leave: its cabinet call is out or in doubt.
+	// In the answer to a change it may also say that Doses still lacks a movement.
 	Unsettled bool `json:"unsettled,omitempty"`
 }
 

@@ -6,10 +6,13 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -113,4 +116,45 @@ func TestASpareIsNotReadyWhileItsDiskIsFull(t *testing.T) {
 	c.awaitStatus("a-spare1, in zone spare1, is a spare, but takes no name until you make room")
 	must(t, os.Remove(clutter))
 	awaitReady("a-spare1", "a-spare2")
+}
+
+func TestAMachineWhoseDiskIsFullBecomesAnEmptySpare(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("it mounts file systems: ", err)
+	}
+	// Its disk is a copy on a volume that has no block left, and that lasts for as long as its process.
+	copied := filepath.Join(t.TempDir(), "copy")
+	onFullDisk := func(node config.Node) []string {
+		if node.Name != "a3" {
+			return node.Command
+		}
+		const fill = `if [ -d "$1" ]; then
+			mount -t tmpfs -o size=512m,mode=700 tmpfs "$0" && cp -a "$1"/. "$0" && mkdir "$0/lost+found" || exit 1
+			cat /dev/zero >"$0/lost+found/clutter"
+		fi; shift; exec "$@"`
+		return append([]string{"unshare", "--mount", "sh", "-c", fill, node.Data, copied}, node.Command...)
+	}
+	c := startCellWith(t, cluster.Options{Command: onFullDisk}, 1, slackTiming, replacingSoon)
+	c.caller.place("a3", newOrder("before", "ann", "d0005", 1))
+	c.kill("a3")
+	c.awaitHolders(5)
+	must(t, os.CopyFS(copied, os.DirFS(c.member("a3").Data)))
+	c.restart("a3")
+	eventually(t, func() error {
+		if status := c.running()["a3"]; status.Role != "spare" || status.Keeps != "" {
+			return fmt.Errorf("a3 is %+v", status)
+		}
+		return nil
+	})
+}
+
+func TestAFullMachineNotesEachChangeOfTheHolders(t *testing.T) {
+	c := startCellOnSmallDisks(t, 1)
+	dir := fmt.Sprintf("/proc/%d/root%s", c.PID("a-spare1"), c.member("a-spare1").Data)
+	must(t, store.WriteHolders(dir, "its own", &wire.Holders{Version: 1}))
+	c.clutter("a-spare1", 128)
+	must(t, store.WriteHolders(dir, "its own", &wire.Holders{Version: 2}))
+	if holders := store.ReadHolders(dir); holders.GetVersion() != 2 {
+		t.Errorf("it has {%v}", holders)
+	}
 }

@@ -3,8 +3,10 @@ package pharmacy
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/drugcode"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -14,10 +16,34 @@ import (
 type mention struct {
 	said     [particularCount]string
 	assigner []*stored.Name
+	// aliases are among its patient's numbers. drugs is empty if it names none, and asked is as in its Names.
+	aliases, drugs, asked []string
+}
+
+// mentionIn undoes allParticulars.
+func mentionIn(said []string) mention {
+	var names string
+	if len(said) > namesParticular {
+		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
+	}
+	m := mentionOf(said, Names(names).decode())
+	if len(said) > drugsParticular {
+		m.drugs = strings.Split(said[drugsParticular], "\n")
+	}
+	return m
+}
+
+// mayBeOf is given the drug of an order or a prescription, and those that its prescriber is known to have asked for.
+// If none is known, any may have been.
+func (m mention) mayBeOf(drug string, asked ...string) bool {
+	if len(m.drugs) == 0 || len(asked) == 0 && slices.Contains(m.drugs, OnlyAsked) {
+		return true
+	}
+	return mayShare(slices.Clone(m.drugs), append([]string{drug}, asked...), func(a, b string) bool { return drugcode.Canonical(a) == drugcode.Canonical(b) })
 }
 
 func mentionOf(particulars []string, names *stored.Names) mention {
-	m := mention{assigner: names.Assigner}
+	m := mention{assigner: names.Assigner, aliases: names.Patient, asked: names.Asked}
 	copy(m.said[:], particulars)
 	for _, alias := range names.Patient {
 		m.said[patientsParticular] += "\n" + alias
@@ -38,12 +64,9 @@ func (o order) mention(id string) mention {
 
 // matchCancellation says whether a cancellation of that id, with those particulars, means the order.
 func matchCancellation(id string, said []string, o order) once.Match {
-	var names string
-	if len(said) > namesParticular {
-		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
-	}
-	a, b := mentionOf(said, Names(names).decode()), o.mention(id)
-	if areOfTwoPatients(a.said, b.said) {
+	a, b := mentionIn(said), o.mention(id)
+	isItsCourse := slices.Contains(o.courses(), id) // One course may have doses of several drugs.
+	if areOfTwoPatients(a.said, b.said) || !isItsCourse && !a.mayBeOf(o.drug, b.asked...) {
 		return once.NoMatch
 	}
 	match := matchAssigners(a, b)

@@ -37,6 +37,9 @@ type Linkage struct {
 	IDs    []string `json:"ids"`
 	// Unsettled says that a dose which was checked without the change may yet leave. A door must not then acknowledge it.
 	Unsettled bool `json:"unsettled,omitempty"`
+	// The link or its undoing came after the order with that count of Moves and that Position.
+	Moves    uint64 `json:"moves,omitempty"`
+	Position uint64 `json:"position,omitempty"`
 }
 
 // A Discharge ends a patient's visit. At is in RFC 3339.
@@ -45,6 +48,9 @@ type Discharge struct {
 	Patient  string `json:"patient"`
 	Visit    string `json:"visit"`
 	At       string `json:"at"`
+	// Died stops all that was written before At. Otherwise Outpatient, for a visit that was no inpatient stay, spares what names another.
+	Died       bool `json:"died,omitempty"`
+	Outpatient bool `json:"outpatient,omitempty"`
 }
 
 // Discharged is a discharge as it stands.
@@ -82,25 +88,31 @@ func (l Link) query(what string) (once.Query, error) {
 
 // Change returns the link as a cell takes it, or a *once.FieldError.
 func (l Link) Change() (once.SubjectChange, error) {
-	query, err := l.query("link")
-	asOf, asOfErr := momentOf("as_of", l.AsOf)
-	if err = cmp.Or(err, asOfErr); err == nil && strings.TrimSpace(l.Why) == "" {
+	c, err := l.dated("link", feedOrPharmacist)
+	if err == nil && strings.TrimSpace(l.Why) == "" {
 		err = &once.FieldError{Field: "why", Problem: "is required"}
 	}
-	return once.SubjectChange{Query: query, Other: l.SameAs, Roles: feedOrPharmacist, Dated: time.Unix(0, asOf.GetNs()), Why: l.Why}, err
+	return c, err
 }
 
-// Undoing is Change for Unlink, which needs no AsOf or Why.
+// Undoing is Change for Unlink, which needs no Why.
 func (l Link) Undoing() (once.SubjectChange, error) {
-	query, err := l.query("unlink")
-	return once.SubjectChange{Query: query, Other: l.SameAs, Undo: true, Roles: onlyPharmacist, Why: l.Why}, err
+	c, err := l.dated("unlink", onlyPharmacist)
+	c.Undo = true
+	return c, err
+}
+
+func (l Link) dated(what string, roles []once.Role) (once.SubjectChange, error) {
+	query, err := l.query(what)
+	asOf, asOfErr := momentOf("as_of", l.AsOf)
+	return once.SubjectChange{Query: query, Other: l.SameAs, Roles: roles, Dated: time.Unix(0, asOf.GetNs()), Why: l.Why}, cmp.Or(err, asOfErr)
 }
 
 // Change returns the discharge as a cell takes it, or a *once.FieldError.
 func (d Discharge) Change() (once.SubjectChange, error) {
 	at, err := momentOf("at", d.At)
 	return once.SubjectChange{
-		Query: once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"}, CutOff: d.Visit,
+		Query: once.Query{Tenant: d.Hospital, Key: d.Patient, What: "discharge"}, CutOff: d.Visit, Reach: d.reach(),
 		Roles: feedOrPharmacist, Dated: time.Unix(0, at.GetNs()), Why: "the patient was discharged",
 	}, cmp.Or(once.CheckName("patient", d.Patient), once.CheckName("visit", d.Visit), err)
 }
@@ -110,16 +122,14 @@ func (s Service) Link(ctx context.Context, grant once.Grant, l Link, wait time.D
 	return l.show(s.changePatient(ctx, grant, l.Change, "as_of", wait))
 }
 
-// Unlink takes back the link between just these two ids. Each keeps its own doses, and both keep their discharges.
+// Unlink takes back each link between just these two ids that is dated before its AsOf, even one that has yet to come.
+// Each id keeps its own doses, and both keep their discharges.
 func (s Service) Unlink(ctx context.Context, grant once.Grant, l Link, wait time.Duration) (*Linkage, error) {
-	shown, err := l.show(s.changePatient(ctx, grant, l.Undoing, "", wait))
-	switch {
-	case err != nil || shown.AsOf != "":
-		return shown, err
-	case shown.Linked:
-		return nil, &once.ConflictError{Why: "no link names both of those ids: undo those that join them by way of others"}
+	shown, err := l.show(s.changePatient(ctx, grant, l.Undoing, "as_of", wait))
+	if err == nil && l.Patient == l.SameAs {
+		return nil, &once.ConflictError{Why: "an id can't be unlinked from itself"}
 	}
-	return nil, ErrNotLinked
+	return shown, err
 }
 
 // Linkage reads how two ids stand, or returns ErrNotLinked.
@@ -142,10 +152,12 @@ func (l Link) show(r *once.SubjectReading, err error) (*Linkage, error) {
 	ids := idsOf(l.Patient, r)
 	said := r.Links[l.SameAs]
 	l.AsOf, l.Why = textOf(said.Dated), said.Why
-	return &Linkage{Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled}, nil
+	return &Linkage{
+		Link: l, By: said.By, Linked: slices.Contains(ids, l.SameAs), IDs: ids, Unsettled: r.Unsettled, Moves: said.Moves, Position: said.Position,
+	}, nil
 }
 
-// Discharge stops each of the patient's prescriptions that starts before it, and cancels each waiting order that is
+// Discharge stops the prescriptions that discharge.go says it does, and cancels the waiting orders that are
 // dated before it, whenever those come. It waits and refuses as Change does.
 func (s Service) Discharge(ctx context.Context, grant once.Grant, d Discharge, wait time.Duration) (*Discharged, error) {
 	r, err := s.changePatient(ctx, grant, d.Change, "at", wait)
@@ -175,6 +187,8 @@ type Patient struct {
 	Links      []*Linkage    `json:"links"`
 	Discharges []*Discharged `json:"discharges"`
 	Unsettled  bool          `json:"unsettled,omitempty"`
+	// DischargedAt is the latest discharge of any id that it is, or has been, linked with.
+	DischargedAt time.Time `json:"discharged_at,omitzero"`
 }
 
 // Patient reads any id, since a cell has no list of patients.
@@ -183,7 +197,7 @@ func (s Service) Patient(ctx context.Context, grant once.Grant, hospital, id str
 	if err != nil {
 		return nil, err
 	}
-	p := &Patient{hospital, id, idsOf(id, r), []*Linkage{}, []*Discharged{}, r.Unsettled}
+	p := &Patient{hospital, id, idsOf(id, r), []*Linkage{}, []*Discharged{}, r.Unsettled, r.CutOff}
 	for _, other := range p.IDs {
 		if said, isDirect := r.Links[other]; isDirect && !said.Undone {
 			link, _ := Link{Hospital: hospital, Patient: id, SameAs: other}.show(r, nil)
@@ -204,7 +218,10 @@ func idsOf(patient string, r *once.SubjectReading) []string {
 }
 
 func (d Discharge) show(r *once.SubjectReading) *Discharged {
-	said := r.CutOffs[d.Visit]
+	said, isKept := r.CutOffs[d.Visit]
+	if isKept {
+		d.Died, d.Outpatient = said.Reach == once.Final, said.Reach == once.Narrow
+	}
 	d.At = cmp.Or(textOf(said.Dated), d.At) // One that is older than all that are kept changes nothing.
 	return &Discharged{Discharge: d, By: said.By, Unsettled: r.Unsettled}
 }

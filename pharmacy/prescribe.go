@@ -41,6 +41,8 @@ type Terms struct {
 	EveryS   Limit `json:"every_s,omitempty"`
 	EarlyS   int64 `json:"early_s,omitempty"`
 	MaxDoses Limit `json:"max_doses,omitempty"`
+	// Visit, unless empty, is the one that they were written for: see Discharge.
+	Visit string `json:"visit,omitempty"`
 }
 
 // A Limit is none if it is zero. JSON must then leave it out, since a sender's 0 may mean the opposite.
@@ -87,6 +89,8 @@ type Prescription struct {
 	Position uint64 `json:"position"`
 	// Created is set in the answer to its first message.
 	Created bool `json:"-"`
+	// Lagging says that Doses may still lack a movement that has been answered.
+	Lagging bool `json:"-"`
 }
 
 // A Change is one message about a prescription: its Terms, its Status, or both, which then take effect together.
@@ -94,12 +98,35 @@ type Change struct {
 	Hospital, ID string
 	Terms        *Terms
 	Status       *Status
-	// Patients has each number that the message may know its patient by. Unless it is empty, the prescription's must be among them.
-	Patients []string
+	Wording      Wording
+	// These say whose prescription it means, as in a Withdrawal. The JSON door leaves them empty.
+	Patients, Drugs []string
+	Origin          Origin
+	Names           Names
 	// OnlyIfPrescribed says that it changes nothing unless the prescription has terms.
 	OnlyIfPrescribed bool
-	// UnlessOrdered says that a door is to send it only once it has found that no order has the id.
+	// UnlessOrdered says that an order which has the id and fits comes first.
 	UnlessOrdered bool
+	// Counted says that its sender is shown Doses, and so waits while that is Lagging.
+	Counted bool
+	// MayBeADose says that its door has one kind of message for orders and for prescriptions. So a resumption, or terms for
+	// one dose, get ErrIsAnOrder if the id is only an order's. A resumption that ties with a hold gets ErrStillHeld.
+	MayBeADose bool
+}
+
+// ErrIsAnOrder refuses a resumption or a prescription for one dose, unless its message is the resend of that order.
+var ErrIsAnOrder = errors.New("its id is that of an order, which can be neither resumed nor prescribed anew")
+
+// particulars are nil if the message gives none.
+func (c Change) particulars() []string {
+	patients, drugs := c.Patients, c.Drugs
+	if c.Terms != nil {
+		patients, drugs = []string{c.Terms.Patient}, []string{c.Terms.Drug}
+	}
+	if c.Origin.Door == "" && len(c.Patients) == 0 {
+		return nil
+	}
+	return allParticulars(patients, c.Origin, c.Names, drugs)
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -124,20 +151,37 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 	if err != nil {
 		return nil, err
 	}
-	revision.Wait = wait
+	revision.Wait, revision.SoFar = wait, !c.Counted
 	reading, err := prescriptions.Revise(ctx, s.Server, grant, revision)
 	if err != nil {
-		return nil, tooFarAhead("as_of", err)
+		return nil, explainChange(err)
 	}
 	return ShowPrescription(c.Hospital, c.ID, reading), nil
+}
+
+// explainChange returns the error that a door is given for the cell's refusal of a Change.
+func explainChange(err error) error {
+	switch conflict, conflicts := errors.AsType[*once.ConflictError](err); {
+	case errors.Is(err, once.ErrTaken):
+		return ErrIsAnOrder
+	case conflicts && conflict.Why == ErrStillHeld.Error():
+		return ErrStillHeld
+	}
+	return tooFarAhead("as_of", err)
 }
 
 // Revision returns the change as a cell takes it, or a *once.FieldError.
 func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Roles: c.roles()}
-	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed}
-	for _, patient := range c.Patients {
-		r.Change.Patients = append(r.Change.Patients, asParticular(patient))
+	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed, Particulars: c.particulars()}
+	if c.Terms != nil {
+		r.Subject = c.Terms.Patient
+	}
+	if c.MayBeADose {
+		// The message for one dose releases that wherever its hospital has no profile: before the key was
+		// set, or at a replica whose file lacks it. So its id must not have that order, now or later.
+		r.Particulars, r.Bars = r.Change.Particulars, c.Terms != nil && c.Terms.MaxDoses == 1
+		r.Change.MustResume = c.Status != nil && c.Status.Status == Active
 	}
 	if err = once.CheckName("prescription", c.ID); err == nil && c.Terms == nil && c.Status == nil {
 		err = &once.FieldError{Field: "body", Problem: "has neither terms nor a status"}
@@ -149,6 +193,9 @@ func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 		r.What, r.Why = "prescription "+c.Status.Status, c.Status.Why
 		r.Change.Status, err = c.Status.stored()
 	}
+	if err == nil {
+		c.Wording.addTo(r.Change)
+	}
 	r.Dated = time.Unix(0, max(r.Change.Terms.GetAsOf().GetNs(), r.Change.Status.GetAsOf().GetNs()))
 	return r, err
 }
@@ -156,34 +203,52 @@ func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 // ErrNoPrescription is the answer to a read of one that has had no message and no dose, or is past its retention.
 var ErrNoPrescription = once.NotFound("there is no such prescription")
 
-// Prescription reads one at once, even if it is Unsettled.
+// Prescription reads one at once, even if it is Unsettled or Lagging.
 func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, id string) (*Prescription, error) {
-	if err := cmp.Or(s.MayRead(grant, hospital), once.CheckName("prescription", id)); err != nil {
+	return s.readPrescription(ctx, grant, once.Query{Tenant: hospital, Key: id, SoFar: true})
+}
+
+// CountedPrescription waits while it is Lagging, and then gives once.ErrUnavailable.
+func (s Service) CountedPrescription(ctx context.Context, grant once.Grant, hospital, id string, wait time.Duration) (*Prescription, error) {
+	return s.readPrescription(ctx, grant, once.Query{Tenant: hospital, Key: id, Wait: wait})
+}
+
+func (s Service) readPrescription(ctx context.Context, grant once.Grant, q once.Query) (*Prescription, error) {
+	if err := cmp.Or(s.MayRead(grant, q.Tenant), once.CheckName("prescription", q.Key)); err != nil {
 		return nil, err
 	}
-	reading, err := prescriptions.Read(ctx, s.Server, grant, once.Query{Tenant: hospital, Key: id, What: "prescription"})
+	q.What = "prescription"
+	reading, err := prescriptions.Read(ctx, s.Server, grant, q)
 	if err != nil {
 		return nil, err
 	}
 	if !reading.Found {
 		return nil, ErrNoPrescription
 	}
-	return ShowPrescription(hospital, id, reading), nil
+	return ShowPrescription(q.Tenant, q.Key, reading), nil
 }
 
 // ShowPrescription returns what a door shows of a reading.
 func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescription, stored.Course]) *Prescription {
-	said, status := r.Terms.Status, statusOf(r.Filed)
+	said, status, c := lastStatus(r.Filed), statusOf(r.Filed), course{r.Filed, r.Tallied}
+	c.judgeEarly("")
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
-		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
-		Created: r.Revised && r.Revision == 1,
+		Doses: dosesIn(r.Tallied) + c.earlyDoses(), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
+		Created: r.Revised && r.Revision == 1, Lagging: r.Lagging,
 	}
 	if shown.Discharged = isDischarged(r.Filed); status != said.GetKind() && !shown.Discharged {
 		shown.HeldSinceRestore = r.RestoredAt
 	}
+	for _, early := range r.Terms.Early { // With no terms yet, it shows the status that would hold if they fitted all.
+		if r.Terms.Terms != nil {
+			break
+		}
+		said = higher(said, early.Status)
+		shown.Status, shown.StatusAsOf, shown.Why = statusNames[max(status, said.Kind)], said.AsOf.Text, said.Why
+	}
 	if t := r.Terms.Terms; t != nil {
-		shown.Terms = &Terms{t.Patient, t.Drug, t.Quantity, t.Start.Text, t.End.Text, t.AsOf.Text, Limit(t.EveryS), t.EarlyS, Limit(t.MaxDoses)}
+		shown.Terms = &Terms{t.Patient, t.Drug, t.Quantity, t.Start.Text, t.End.Text, t.AsOf.Text, Limit(t.EveryS), t.EarlyS, Limit(t.MaxDoses), t.Visit}
 	}
 	return shown
 }
@@ -212,9 +277,12 @@ func (t *Terms) stored() (*stored.Terms, error) {
 		return nil, &once.FieldError{Field: "early_s", Problem: fmt.Sprintf("must be from 0 to %d, and less than every_s", maxEarlyS)}
 	case maxDoses < 0:
 		return nil, &once.FieldError{Field: "max_doses", Problem: "must be at least 1, or left out"}
+	case t.Visit != "" && once.CheckName("visit", t.Visit) != nil:
+		return nil, once.CheckName("visit", t.Visit)
 	}
 	return &stored.Terms{
 		Patient: t.Patient, Drug: t.Drug, Quantity: t.Quantity, Start: start, End: end, AsOf: asOf, EveryS: everyS, EarlyS: t.EarlyS, MaxDoses: maxDoses,
+		Visit: t.Visit,
 	}, nil
 }
 

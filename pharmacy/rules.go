@@ -20,7 +20,7 @@ const (
 // order a task.
 var App = &once.App[order]{
 	Name:  "unidose",
-	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
+	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose", Fact: "movement"},
 	Calls: []once.AnyCall{formulary, cabinet, billing, register},
 	Plan:  plan,
 	Run:   dispense,
@@ -37,12 +37,12 @@ var App = &once.App[order]{
 		once.ErrNotDue:     "the dose is not due yet; send the order when it is",
 		once.ErrExpired:    "the time for this dose has passed",
 		once.ErrOverloaded: "the cell, or this hospital's or this bin's share of it, is full; send it again",
-		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was",
+		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was; a cancellation still stops the later doses of a course with that id",
 		once.ErrFailed:     "the order failed, and released nothing",
 
-		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",
+		once.ErrOtherTask:      "the order with that id has another patient or namespace, or another drug, or is another sender's, so nothing was cancelled",
 		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
-		once.ErrRenamed:        "its id was another number of an order from before the upgrade, which may have dispensed: read that record before ordering anew",
+		once.ErrRenamed:        "it shares a number with an order that has another id and may have dispensed: read or cancel that one by its own id, and if it came through the other door, have fhir_order_id choose the same number as HL7's order_id",
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",
 	},
 
@@ -53,8 +53,10 @@ var App = &once.App[order]{
 	CheckResend: refuseNextDose,
 	Match:       matchCancellation,
 	Parents:     order.courses,
+	Numbers:     order.numbers,
+	Twins:       areTwins,
 	Contradict:  areOfTwoOrders,
-	Particulars: func(o order) []string { return particulars(o.patient, o.origin) },
+	Particulars: order.particulars,
 
 	Deferred: "released, not yet billed",
 	Recovery: recovery,
@@ -78,6 +80,9 @@ func plan(p *once.Plan, o order) {
 	chart.Claim(p, o.patient, o.chartedDrug())
 	if o.prescription != "" {
 		prescriptions.Claim(p, o.prescription)
+	}
+	if o.prescription != "" || o.rebuilt {
+		strays.Claim(p, o.straysKey())
 	}
 	bin := binLane(o.cabinet, o.drug)
 	cabinet.InOrder(p, bin)
@@ -148,6 +153,9 @@ func dispense(t *once.Task, o order) error {
 	}
 	if !bin.Released {
 		return once.Reject("out_of_stock")
+	}
+	if err := o.fileIfStray(t); err != nil {
+		return err
 	}
 	chart.Add(t, o.patient, o.chartedDrug(), o.dose())
 	course.count(t, &o)

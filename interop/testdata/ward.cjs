@@ -125,6 +125,25 @@ play({
     for (const text of ['Order o-five~o', 'Dispensed']) await see(page, text);
   },
 
+  async soon(page, asha) {
+    const dialog = page.getByRole('dialog');
+    const confirm = () => press(page, button(dialog, 'Override, and release'));
+    await signIn(page, asha);
+    await find(page, 'Or order id', 'o-soon');
+    await press(page, button(page, 'Override'));
+    for (const text of ['too soon after 1 dose', 'had 4 in a day']) await see(dialog, text);
+    await cue('override the other');
+    await fill(page, 'Why is it', 'the first was vomited');
+    await page.keyboard.press('Enter');
+    for (const text of ['This has changed since you opened it', 'too soon after 2 doses', 'had 6 in a day']) await see(dialog, text);
+    await cue('hold it');
+    await confirm();
+    await see(dialog, 'Its prescription is held');
+    await cue('resume it');
+    await confirm();
+    for (const text of ['Order o-soon~o', 'Dispensed']) await see(page, text);
+  },
+
   async lapsed(page, bo) {
     await signIn(page, bo);
     await find(page, 'Or order id', 'o-spent~o');
@@ -277,6 +296,11 @@ play({
     await fill(page, 'Patient id', 'p-new');
     await page.keyboard.press('Enter');
     for (const text of ['no other id', 'v-17', 'None counts']) await see(page, text);
+    await fill(page, 'Another id', 'p-gone');
+    await page.keyboard.press('Enter');
+    await see(page, 'p-gone was discharged on');
+    await press(page, button(page, 'Go back'));
+    await page.getByLabel('Another id').clear();
     await fill(page, 'Another id', 'p-ada');
     await page.keyboard.press('Enter');
     await fill(page, 'Why are they', hostile);
@@ -284,6 +308,7 @@ play({
     await told(page, 'They are linked');
     await see(row(page, 'p-ada'), hostile);
     await see(row(page, 'o-first'), 'd0003');
+    await lacks(page, 'A link has brought');
     await look(page, 'linked');
     await press(page, button(page, 'Unlink'));
     await fill(page, 'Why are they', 'twins');

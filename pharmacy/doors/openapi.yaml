@@ -122,6 +122,9 @@ paths:
         "409":
           description: Too late. A dose was released, or an incident shows that one was.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: No order has that id, and a prescription that is not stopped does. Nothing changed. Stop that by its status.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -147,11 +150,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [daily_total, max_daily, interacting]
+                required: [daily_total, max_daily, interacting, too_soon_after]
                 properties:
                   daily_total: {type: integer, format: int64, description: What the dose would bring the patient's day to.}
                   max_daily: {type: integer, format: int64}
                   interacting: {type: array, items: {$ref: "#/components/schemas/Dose"}}
+                  too_soon_after: {type: array, items: {$ref: "#/components/schemas/Time"}, description: The times of its prescription's doses that it is too near.}
+                  barred: {type: string, description: "not_prescribed or course_complete, if the override would be rejected so."}
+                  prescription_is: {type: string, description: As in a record's rejection.}
         "404":
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -250,9 +256,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescription
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -294,9 +301,10 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     get:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: getPrescriptionStatus
       summary: Read a prescription
-      description: "Role: reading."
+      description: "Role: reading. It waits for the movements that doses still lacks, and then gets 503."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
         "404":
@@ -363,26 +371,26 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
     delete:
-      parameters: [{$ref: "#/components/parameters/Prefer"}]
+      parameters:
+        - {name: as_of, in: query, required: true, description: When it was decided. Keep it for a resend., schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/Prefer"
       operationId: unlinkPatients
       summary: Undo the link between just these two ids
       description: |
-        Role: pharmacist. Each id keeps its own doses, and both keep their discharges.
+        Role: pharmacist. The latest of a pair's links and unlinks holds, and in a tie the link, so this is safe to send
+        again, and in any order. Each id keeps its own doses, and both keep their discharges.
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
-          description: It is undone. Other links may still join the two.
+          description: It is stored. If linked is still true, a later link or links by way of others join the two.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
         "202":
           description: It is stored, but a dose that was checked without it may yet leave. Send it again to keep waiting.
           content: {application/json: {schema: {$ref: "#/components/schemas/Linkage"}}}
-        "404":
-          description: They are not linked.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
-          description: They are linked only by way of others.
+          description: as_of is over 5 minutes ahead, the two ids are the same, or one has had 64 links. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
@@ -421,8 +429,9 @@ paths:
       operationId: dischargePatient
       summary: End a visit
       description: |
-        Role: ordering or pharmacist. It stops each prescription that starts before at, and cancels each waiting order
-        that is dated before it, whenever those come. Nothing takes it back.
+        Role: ordering or pharmacist. It stops each prescription that has ever started before at, and cancels each waiting order
+        that is dated before it, whenever those come. It also stops this visit's prescriptions that were written before at
+        and start later. Nothing takes it back.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Discharge"}}}
@@ -1245,7 +1254,7 @@ components:
       description: The prescription. If it is held or stopped, and not unsettled, no dose leaves under it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     Unsettled:
-      description: It is held or stopped, but a cabinet call is out or in doubt, so one dose may yet leave. Send it again to keep waiting.
+      description: It is stored. But one dose may yet leave though it is held or stopped, or doses still lacks a movement. Send it again to keep waiting.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     OutOfStep:
       description: The move is not at the stage for that.
@@ -1310,6 +1319,7 @@ components:
         every_s: {type: integer, minimum: 1, maximum: 31622400, description: "Doses must be this many seconds apart, less early_s."}
         early_s: {type: integer, minimum: 0, maximum: 7200, description: "Less than every_s. The daily limit looks back 24 hours less this."}
         max_doses: {type: integer, format: int64, minimum: 1}
+        visit: {$ref: "#/components/schemas/ID"}
     StatusChange:
       type: object
       required: [status, as_of, why]
@@ -1334,13 +1344,14 @@ components:
         every_s: {type: integer, format: int64}
         early_s: {type: integer, format: int64}
         max_doses: {type: integer, format: int64}
+        visit: {$ref: "#/components/schemas/ID"}
         status: {type: string, enum: [active, held, stopped]}
         status_as_of: {$ref: "#/components/schemas/Time"}
         why: {type: string, description: That of the status which holds.}
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
         discharged: {type: boolean, description: Its patient's discharge has stopped it.}
         doses: {type: integer, format: int64, description: How many have been released under it.}
-        unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
+        unsettled: {type: boolean, description: "One dose may yet leave though it is held or stopped, or doses still lacks a movement. A PUT then gets 202."}
         revision: {type: integer, format: int64, description: Counts its changes.}
         position: {type: integer, format: int64, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer, format: int64}
@@ -1365,12 +1376,16 @@ components:
         linked: {type: boolean, description: "They are one patient, perhaps by way of others."}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
+        moves: {type: integer, format: int64}
+        position: {type: integer, format: int64, description: "The link or its undoing came after the order with these moves and this position."}
     Discharge:
       type: object
       required: [at]
       additionalProperties: false
       properties:
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean, description: "It stops every prescription that was written before at, whatever its visit and its start."}
+        outpatient: {type: boolean, description: "The visit was no inpatient stay. Unless the patient died, prescriptions that name another visit are spared, with their waiting orders."}
     Discharged:
       type: object
       required: [hospital, patient, visit, at]
@@ -1379,6 +1394,8 @@ components:
         patient: {$ref: "#/components/schemas/ID"}
         visit: {$ref: "#/components/schemas/ID"}
         at: {$ref: "#/components/schemas/Time"}
+        died: {type: boolean}
+        outpatient: {type: boolean}
         by: {type: string}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
     Patient:
@@ -1390,6 +1407,7 @@ components:
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         links: {type: array, items: {$ref: "#/components/schemas/Linkage"}}
         discharges: {type: array, items: {$ref: "#/components/schemas/Discharged"}}
+        discharged_at: {type: string, format: date-time, description: "The latest discharge of any id that it is, or has been, linked with."}
         unsettled: {type: boolean, description: "A dose may yet leave. A PUT then gets 202."}
     MovementKind: {type: string, enum: [taken, returned, wasted]}
     Effect: {type: string, enum: [new_dose, same_dose, came_off, none], description: What a movement has done to the patient's doses.}
@@ -1426,6 +1444,8 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         state: {type: string, enum: [pending, in_doubt, recorded]}
         effect: {$ref: "#/components/schemas/Effect"}
+        counted_under: {type: string, description: "The prescription of the dose that it is, or has come off."}
+        dose: {type: string, description: "The dose that it has come off, if it named only that one's prescription."}
         cell: {type: string}
         position: {type: integer, format: int64}
         moves: {type: integer, format: int64}
@@ -1504,6 +1524,9 @@ components:
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
         effect: {$ref: "#/components/schemas/Effect"}
+        amount_cents: {type: integer, format: int64, description: What a return has credited. It is negative.}
+        counted_under: {$ref: "#/components/schemas/ID"}
+        dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
@@ -1515,7 +1538,7 @@ components:
         reason:
           type: string
           description: |
-            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit or out_of_stock.
+            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit, out_of_stock, or unknown (a restore rebuilt it from its override).
             If failed: SYSTEM_unavailable, blocked, deadline, cancelled, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
@@ -1756,6 +1779,14 @@ components:
         namespace: {type: string}
         prescription: {$ref: "#/components/schemas/ID"}
         movement: {$ref: "#/components/schemas/MovementParts"}
+        notes:
+          type: object
+          description: What a movement has done, as in its record. An event from before format 14 has none.
+          required: [effect]
+          properties:
+            effect: {$ref: "#/components/schemas/Effect"}
+            counted_under: {$ref: "#/components/schemas/ID"}
+            dose: {$ref: "#/components/schemas/OrderID"}
         by: {$ref: "#/components/schemas/By"}
         reason: {type: string, description: As in the record of an order that was rejected or failed.}
         incident: {$ref: "#/components/schemas/Incident"}
@@ -1803,6 +1834,8 @@ components:
         spares_ready: {type: array, items: {type: string}}
         irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
         disk_full: {type: boolean, description: "A spare has no room to spare, and so takes no name."}
+        awaits_spares: {type: array, items: {type: string}, description: "The silent spares that a cell which has lost three disks must hear before it goes on."}
+        keeps_damaged_disk: {type: boolean, description: "A spare has a disk that was set aside, which only an operator deletes."}
         keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
@@ -1861,6 +1894,7 @@ components:
             oldest_in_use: {type: integer, format: int64, description: "The oldest rules under which an order has yet to end, or else the cell's."}
             own: {type: object, description: The range that this replica's build has.}
             shims: {type: object, description: "The range of each shim that it is in touch with, by name."}
+            spares: {type: object, description: "The same for each spare."}
             awaited_system: {type: string, description: "A system that a newer version calls, and that no shim is ready to reach."}
         sync_ms: {type: integer, format: int64, description: How long a write of the replica's log now takes.}
         slow:
@@ -1876,6 +1910,7 @@ components:
             properties:
               system: {type: string, description: "Empty if they wait for no system, as behind a fault of the rules."}
               slow: {type: boolean, description: "The system is in reach, and only busy or slow to answer."}
+              unsent: {type: string, description: "A field that the system's mapping must send before movements can call it."}
               waiting: {type: integer, format: int64, description: The orders that it holds up.}
               one_call: {type: boolean, description: "They wait behind one unanswered call, and not for the system as a whole."}
               call: {type: string, description: "That call, if it holds up more than one order and the token may know of it."}

@@ -2,6 +2,7 @@ package doors
 
 import (
 	"net/http"
+	"strings"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -27,7 +28,7 @@ func routePatients(service pharmacy.Service) {
 		}
 		l.AsOf, l.Why = body.AsOf, body.Why
 		shown, err := service.Link(r.Context(), grant, l, once.PreferredWait(r))
-		return answerWith(shown, err == nil && shown.Unsettled), err
+		return answerWith(service.LinkageFor(grant, l, shown), err == nil && shown.Unsettled), err
 	})
 	service.Receive("DELETE"+link, func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
 		var body struct {
@@ -39,22 +40,25 @@ func routePatients(service pharmacy.Service) {
 				return nil, err
 			}
 		}
-		l.Why = body.Why
+		// A query reads the plus of a zone's offset as a space, unless its sender has escaped it.
+		l.AsOf, l.Why = strings.ReplaceAll(r.URL.Query().Get("as_of"), " ", "+"), body.Why
 		shown, err := service.Unlink(r.Context(), grant, l, once.PreferredWait(r))
-		return answerWith(shown, err == nil && shown.Unsettled), err
-	})
+		return answerWith(service.LinkageFor(grant, l, shown), err == nil && shown.Unsettled), err
+	}, "as_of")
 	service.Route("GET"+discharge, func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Discharged(r.Context(), grant, dischargeIn(r))
 	})
 	service.Receive("PUT"+discharge, func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
 		var body struct {
-			At string `json:"at"`
+			At         string `json:"at"`
+			Died       bool   `json:"died,omitempty"`
+			Outpatient bool   `json:"outpatient,omitempty"`
 		}
 		d := dischargeIn(r)
 		if err := readIf(service.MayTellOfPatients(grant, d.Hospital), read, &body); err != nil {
 			return nil, err
 		}
-		d.At = body.At
+		d.At, d.Died, d.Outpatient = body.At, body.Died, body.Outpatient
 		shown, err := service.Discharge(r.Context(), grant, d, once.PreferredWait(r))
 		return answerWith(shown, err == nil && shown.Unsettled), err
 	})

@@ -17,13 +17,16 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 	record := &pharmacy.Record{Order: pharmacy.Order{
 		OrderID: event.OrderID, Patient: event.Patient, Cabinet: event.Cabinet, Drug: cmp.Or(event.Drug, "UNK"), Quantity: event.Quantity,
 	}}
+	if event.HasFHIRSystem() {
+		record.Origin = pharmacy.Origin{Door: doorName, Namespace: event.Namespace}
+	}
 	dispense := r4.OtherMedicationDispense{
 		Id: &event.ID, Identifier: identifiers(record), Status: cmp.Or(statuses[event.Kind].dispense, "unknown"),
 		MedicationCodeableConcept: drug(record, settings),
-		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.OrderID}}},
+		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &identifiers(record)[0]}},
 	}
-	if event.Prescription != "" {
-		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.Prescription}}
+	if id := event.Course(); id != "" {
+		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &id}}
 		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, course)
 	}
 	if event.Override != "" {
@@ -41,8 +44,8 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 	if event.TellsOfADose() {
 		dispense.Status, dispense.Quantity = statuses[pharmacy.Dispensed].dispense, quantity(record)
 	}
-	if event.Kind == pharmacy.Released {
-		dispense.WhenHandedOver = new(event.At.Format(time.RFC3339Nano))
+	if event.TellsOfADose() && !event.Incident.ExtraDose { // An incident may come long after its dose.
+		dispense.WhenHandedOver = new(event.HappenedAt().Format(time.RFC3339Nano))
 	}
 	if note := event.Note(); note != "" {
 		dispense.Note = []r4.Annotation{{Text: note}}

@@ -17,7 +17,7 @@ import (
 
 // A cancellation is read only as far as it says which order is meant. The rest describes a dose
 // that is no longer wanted, and to refuse the message for that would let the dose leave.
-// So its reading is given no other field, and no other field counts toward a limit.
+// So its reading is given no other field, and no other field counts toward a limit. Its drug is only compared, if that can be read.
 
 // holdsByControl has the codes of HL7's table 0119 that withdraw an order, and says which of them only hold it.
 var holdsByControl = map[string]bool{
@@ -80,7 +80,7 @@ func (s *site) readCancellation(o *order) *problem {
 	o.withdrawal = pharmacy.Withdrawal{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
 		Why: whyOf(orc, where, code), Holds: holdsByControl[code],
-		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
+		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)), Drugs: r.possibleDrugs(), Numbers: r.allNumbers(orc),
 	}
 	o.refusal = s.bar(o.Hospital)
 	o.withdrawal.OnlyIfKnown = o.refusal != nil
@@ -151,6 +151,9 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	}
 	withdrawn, err := resend.Withdraw(ctx, x.service, x.grant, o.withdrawal, o.change, wait)
 	switch unknown := errors.Is(err, once.ErrNotFound); {
+	case o.unapplied && (withdrawn.Unknown || unknown || errors.Is(err, once.ErrForbidden) || errors.Is(err, pharmacy.ErrNothingHeld)):
+		o.problem = errUnapplied // What it stops may be at the file's hospital.
+		return nil
 	case unknown && o.refusal != nil:
 		o.problem = o.refusal
 		return nil
@@ -163,6 +166,9 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	}
 	if err == nil {
 		o.hearOf(withdrawn)
+	}
+	if err == nil && o.problem == nil && o.restated != nil && withdrawn.Prescription != nil {
+		x.compareRestated(ctx, o)
 	}
 	return err
 }

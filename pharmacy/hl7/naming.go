@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -44,6 +45,7 @@ func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
 	}
 	s := *named.(*site)
 	s.mark, s.unapplied = cmp.Or(agreed.Mark, d.ownMark), s.hospitalIn(header) != file.hospitalIn(header)
+	s.now = d.clock()
 	return &s, nil
 }
 
@@ -88,6 +90,14 @@ func (s *site) bar(hospital string) *problem {
 	return nil
 }
 
+// allNumbers returns nil unless the hospital's FHIR key may be another of the order's numbers than its id.
+func (r *reading) allNumbers(orc er7.Segment) []string {
+	if settings.NamesItsNumber(r.site.keys.FHIROrderID(r.order.Hospital)) {
+		return nil
+	}
+	return pharmacy.NumbersOf(r.order.OrderID, valueOf(orc, 2).String(), valueOf(orc, 3).String())
+}
+
 // hospitalIn returns the hospital of a message's orders, or else where each of them gives it.
 func (s *site) hospitalIn(header er7.Segment) string {
 	f, _ := s.sources[ownHospital].find(er7.Message{header}) // One segment is not ambiguous.
@@ -103,7 +113,7 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	}
 	if notices, isNotice := current.readNotices(ctx, p); isNotice {
 		x.orders = notices
-		return nil
+		return d.readAsFormerly(ctx, terms.Former, p, notices[0])
 	}
 	x.orders, x.refusal = current.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) })
 	for _, agreed := range terms.Former {
@@ -176,7 +186,5 @@ func (x *exchange) heedFormerKeys(ctx context.Context) error {
 }
 
 func withFormerID(p *problem) *problem {
-	warned := *p
-	warned.text += "; and " + resend.ErrKeyChanged.Error()
-	return &warned
+	return p.despite("and " + resend.ErrKeyChanged.Error())
 }

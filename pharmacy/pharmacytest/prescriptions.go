@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -26,6 +27,7 @@ func Revise(change pharmacy.Change) (*wire.Revise, error) {
 	encoded, err := r.Change.AppendBinary(nil)
 	return &wire.Revise{
 		Tenant: r.Tenant, State: PrescriptionClaim(r.Key).State, Key: r.Key, Change: encoded, DatedNs: r.Dated.UnixNano(), By: "prescriber", What: r.What, Why: r.Why,
+		Subject: r.Subject, Particulars: r.Particulars, Bars: r.Bars,
 	}, err
 }
 
@@ -37,11 +39,12 @@ func ShowPrescription(hospital, id string, reading *wire.DocketReading) (*pharma
 	if reading.RestoredMs != 0 {
 		r.RestoredAt = time.UnixMilli(reading.RestoredMs).UTC()
 	}
-	if latest := reading.Subject.GetLatest(); latest != nil {
-		r.Subject.CutOff = time.Unix(0, latest.AtNs)
+	for _, cut := range subjects.AllCutOffs(reading.Subject) {
+		r.Subject.AllCutOffs = append(r.Subject.AllCutOffs, once.CutOff{Name: cut.Name, At: time.Unix(0, cut.AtNs), Reach: once.Reach(cut.Reach)})
 	}
+	r.Subject.Linked = reading.Subject.GetLinked()
 	err := errors.Join(r.Terms.UnmarshalBinary(reading.Terms), r.Tally.UnmarshalBinary(reading.Tally))
 	shown := pharmacy.ShowPrescription(hospital, id, r)
-	shown.Unsettled = reading.Busy && shown.Status != pharmacy.Active
+	shown.Unsettled = reading.Lagging || reading.Busy && shown.Status != pharmacy.Active
 	return shown, err
 }

@@ -70,7 +70,7 @@ func (x Status_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Kind.Descriptor instead.
 func (Status_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2, 0}
+	return file_prescription_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Prescription is what its senders have said. A change has only one of the two parts.
@@ -80,12 +80,29 @@ type Prescription struct {
 	Status *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// The latest end that any of its terms has had, in Unix nanoseconds.
 	LastEndNs int64 `protobuf:"varint,3,opt,name=last_end_ns,json=lastEndNs,proto3" json:"last_end_ns,omitempty"`
-	// The earliest start likewise, and whether a discharge had stopped it when its terms last came.
-	FirstStartNs int64 `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
-	Discharged   bool  `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
-	// Only a change has these: see pharmacy.Change.
-	Patients         []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
-	OnlyIfPrescribed bool     `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	// One for each visit that its terms have named, in order. Terms of format 13 and before have only the earliest start.
+	Written      []*Written `protobuf:"bytes,572,rep,name=written,proto3" json:"written,omitempty"`
+	FirstStartNs int64      `protobuf:"varint,570,opt,name=first_start_ns,json=firstStartNs,proto3" json:"first_start_ns,omitempty"`
+	// Whether a discharge had stopped it when its terms last came.
+	Discharged bool `protobuf:"varint,571,opt,name=discharged,proto3" json:"discharged,omitempty"`
+	// It began before a restore, and has been in force since. See pharmacy/strays.go.
+	SpansRestore bool `protobuf:"varint,1840,opt,name=spans_restore,json=spansRestore,proto3" json:"spans_restore,omitempty"`
+	// As_sent has the latest terms, if terms had to be worked out from them. Basis has those whose start they keep, if they give none.
+	AsSent *Terms `protobuf:"bytes,573,opt,name=as_sent,json=asSent,proto3" json:"as_sent,omitempty"`
+	Basis  *Terms `protobuf:"bytes,574,opt,name=basis,proto3" json:"basis,omitempty"`
+	// These likewise have the terms whose number of doses, and whose end, they keep.
+	DosesBasis *Terms `protobuf:"bytes,577,opt,name=doses_basis,json=dosesBasis,proto3" json:"doses_basis,omitempty"`
+	EndBasis   *Terms `protobuf:"bytes,578,opt,name=end_basis,json=endBasis,proto3" json:"end_basis,omitempty"`
+	// When a stop takes effect that was sent for later, or zero.
+	StopsAtNs int64 `protobuf:"varint,575,opt,name=stops_at_ns,json=stopsAtNs,proto3" json:"stops_at_ns,omitempty"`
+	// Those who have sent its terms, the earliest first. The JSON door and format 13 keep none, and any namespace then fits.
+	Senders []*Mention `protobuf:"bytes,600,rep,name=senders,proto3" json:"senders,omitempty"`
+	// The statuses that came before its terms and said whose they are, but for those that the terms have taken or ruled out.
+	Early            []*Mention `protobuf:"bytes,601,rep,name=early,proto3" json:"early,omitempty"`
+	Particulars      []string   `protobuf:"bytes,602,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	OnlyIfPrescribed bool       `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	MustResume       bool       `protobuf:"varint,603,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`
+	Wording          *Wording   `protobuf:"bytes,576,opt,name=wording,proto3" json:"wording,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -141,6 +158,13 @@ func (x *Prescription) GetLastEndNs() int64 {
 	return 0
 }
 
+func (x *Prescription) GetWritten() []*Written {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
 func (x *Prescription) GetFirstStartNs() int64 {
 	if x != nil {
 		return x.FirstStartNs
@@ -155,9 +179,65 @@ func (x *Prescription) GetDischarged() bool {
 	return false
 }
 
-func (x *Prescription) GetPatients() []string {
+func (x *Prescription) GetSpansRestore() bool {
 	if x != nil {
-		return x.Patients
+		return x.SpansRestore
+	}
+	return false
+}
+
+func (x *Prescription) GetAsSent() *Terms {
+	if x != nil {
+		return x.AsSent
+	}
+	return nil
+}
+
+func (x *Prescription) GetBasis() *Terms {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *Prescription) GetDosesBasis() *Terms {
+	if x != nil {
+		return x.DosesBasis
+	}
+	return nil
+}
+
+func (x *Prescription) GetEndBasis() *Terms {
+	if x != nil {
+		return x.EndBasis
+	}
+	return nil
+}
+
+func (x *Prescription) GetStopsAtNs() int64 {
+	if x != nil {
+		return x.StopsAtNs
+	}
+	return 0
+}
+
+func (x *Prescription) GetSenders() []*Mention {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+func (x *Prescription) GetEarly() []*Mention {
+	if x != nil {
+		return x.Early
+	}
+	return nil
+}
+
+func (x *Prescription) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
 	}
 	return nil
 }
@@ -169,25 +249,178 @@ func (x *Prescription) GetOnlyIfPrescribed() bool {
 	return false
 }
 
+func (x *Prescription) GetMustResume() bool {
+	if x != nil {
+		return x.MustResume
+	}
+	return false
+}
+
+func (x *Prescription) GetWording() *Wording {
+	if x != nil {
+		return x.Wording
+	}
+	return nil
+}
+
+// pharmacy.Wording explains these, and those of the same names in Terms.
+type Wording struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestAsOfNs  int64                  `protobuf:"varint,1,opt,name=latest_as_of_ns,json=latestAsOfNs,proto3" json:"latest_as_of_ns,omitempty"`
+	KeepsVisit    bool                   `protobuf:"varint,2,opt,name=keeps_visit,json=keepsVisit,proto3" json:"keeps_visit,omitempty"`
+	TakesEffectNs int64                  `protobuf:"varint,3,opt,name=takes_effect_ns,json=takesEffectNs,proto3" json:"takes_effect_ns,omitempty"`
+	Restates      *Terms                 `protobuf:"bytes,4,opt,name=restates,proto3" json:"restates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wording) Reset() {
+	*x = Wording{}
+	mi := &file_prescription_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wording) ProtoMessage() {}
+
+func (x *Wording) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wording.ProtoReflect.Descriptor instead.
+func (*Wording) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Wording) GetLatestAsOfNs() int64 {
+	if x != nil {
+		return x.LatestAsOfNs
+	}
+	return 0
+}
+
+func (x *Wording) GetKeepsVisit() bool {
+	if x != nil {
+		return x.KeepsVisit
+	}
+	return false
+}
+
+func (x *Wording) GetTakesEffectNs() int64 {
+	if x != nil {
+		return x.TakesEffectNs
+	}
+	return 0
+}
+
+func (x *Wording) GetRestates() *Terms {
+	if x != nil {
+		return x.Restates
+	}
+	return nil
+}
+
+// Mention is what one message has said of whose prescription it means.
+type Mention struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Particulars []string               `protobuf:"bytes,1,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Status      *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// It came with the prescription's first terms.
+	IsFirst       bool `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mention) Reset() {
+	*x = Mention{}
+	mi := &file_prescription_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mention) ProtoMessage() {}
+
+func (x *Mention) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mention.ProtoReflect.Descriptor instead.
+func (*Mention) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mention) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+func (x *Mention) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *Mention) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
 // pharmacy.Terms explains these.
 type Terms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Patient       string                 `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
-	Drug          string                 `protobuf:"bytes,2,opt,name=drug,proto3" json:"drug,omitempty"`
-	Quantity      int64                  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	Start         *Moment                `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           *Moment                `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
-	AsOf          *Moment                `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	EveryS        int64                  `protobuf:"varint,7,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
-	EarlyS        int64                  `protobuf:"varint,8,opt,name=early_s,json=earlyS,proto3" json:"early_s,omitempty"`
-	MaxDoses      int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Patient  string                 `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
+	Drug     string                 `protobuf:"bytes,2,opt,name=drug,proto3" json:"drug,omitempty"`
+	Quantity int64                  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Start    *Moment                `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End      *Moment                `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	AsOf     *Moment                `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	EveryS   int64                  `protobuf:"varint,7,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
+	EarlyS   int64                  `protobuf:"varint,8,opt,name=early_s,json=earlyS,proto3" json:"early_s,omitempty"`
+	MaxDoses int64                  `protobuf:"varint,9,opt,name=max_doses,json=maxDoses,proto3" json:"max_doses,omitempty"`
+	Visit    string                 `protobuf:"bytes,20,opt,name=visit,proto3" json:"visit,omitempty"`
+	// It is zero if that is the start.
+	BeginsNs      int64  `protobuf:"varint,21,opt,name=begins_ns,json=beginsNs,proto3" json:"begins_ns,omitempty"`
+	KeepsStart    bool   `protobuf:"varint,22,opt,name=keeps_start,json=keepsStart,proto3" json:"keeps_start,omitempty"`
+	LastsNs       int64  `protobuf:"varint,23,opt,name=lasts_ns,json=lastsNs,proto3" json:"lasts_ns,omitempty"`
+	UntilNs       int64  `protobuf:"varint,24,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`
+	KeepsLimits   bool   `protobuf:"varint,25,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
+	VisitAlias    string `protobuf:"bytes,26,opt,name=visit_alias,json=visitAlias,proto3" json:"visit_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +432,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[1]
+	mi := &file_prescription_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +445,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{1}
+	return file_prescription_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Terms) GetPatient() string {
@@ -278,6 +511,116 @@ func (x *Terms) GetMaxDoses() int64 {
 	return 0
 }
 
+func (x *Terms) GetVisit() string {
+	if x != nil {
+		return x.Visit
+	}
+	return ""
+}
+
+func (x *Terms) GetBeginsNs() int64 {
+	if x != nil {
+		return x.BeginsNs
+	}
+	return 0
+}
+
+func (x *Terms) GetKeepsStart() bool {
+	if x != nil {
+		return x.KeepsStart
+	}
+	return false
+}
+
+func (x *Terms) GetLastsNs() int64 {
+	if x != nil {
+		return x.LastsNs
+	}
+	return 0
+}
+
+func (x *Terms) GetUntilNs() int64 {
+	if x != nil {
+		return x.UntilNs
+	}
+	return 0
+}
+
+func (x *Terms) GetKeepsLimits() bool {
+	if x != nil {
+		return x.KeepsLimits
+	}
+	return false
+}
+
+func (x *Terms) GetVisitAlias() string {
+	if x != nil {
+		return x.VisitAlias
+	}
+	return ""
+}
+
+// Written has the earliest start and the earliest as_of of all the terms that have named one visit, or none.
+type Written struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Visit         string                 `protobuf:"bytes,1,opt,name=visit,proto3" json:"visit,omitempty"`
+	StartNs       int64                  `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	AsOfNs        int64                  `protobuf:"varint,3,opt,name=as_of_ns,json=asOfNs,proto3" json:"as_of_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_prescription_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Written) GetVisit() string {
+	if x != nil {
+		return x.Visit
+	}
+	return ""
+}
+
+func (x *Written) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *Written) GetAsOfNs() int64 {
+	if x != nil {
+		return x.AsOfNs
+	}
+	return 0
+}
+
 type Status struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Status_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=pharmacy.Status_Kind" json:"kind,omitempty"`
@@ -289,7 +632,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +644,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[2]
+	mi := &file_prescription_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +657,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{2}
+	return file_prescription_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetKind() Status_Kind {
@@ -343,13 +686,14 @@ type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Ns            int64                  `protobuf:"zigzag64,2,opt,name=ns,proto3" json:"ns,omitempty"`
+	HasNoZone     bool                   `protobuf:"varint,3,opt,name=has_no_zone,json=hasNoZone,proto3" json:"has_no_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +705,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[3]
+	mi := &file_prescription_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +718,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{3}
+	return file_prescription_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Moment) GetText() string {
@@ -391,21 +735,37 @@ func (x *Moment) GetNs() int64 {
 	return 0
 }
 
+func (x *Moment) GetHasNoZone() bool {
+	if x != nil {
+		return x.HasNoZone
+	}
+	return false
+}
+
 // Course is what has been released under a prescription.
 type Course struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Doses int64                  `protobuf:"varint,1,opt,name=doses,proto3" json:"doses,omitempty"`
-	// When the latest few were admitted, in order.
+	// When the latest were admitted, in order.
 	LatestMs []int64 `protobuf:"varint,2,rep,packed,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
+	// How many others there are, and a time that none of those is after.
+	Dropped   int64 `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedMs int64 `protobuf:"varint,21,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	// The drugs whose interaction with this one a pharmacist has overridden.
-	Accepted      []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted []string `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	// pharmacy/coursedoses.go explains these.
+	Listed []*Listed `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The latest dose that a replay counted while there were no terms, with its patient and drug, until terms have judged it.
+	Replayed *Listed `protobuf:"bytes,1840,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// The marks of the latest removals that have been one of its doses. See pharmacy/repeat.go.
+	Removals      []uint32 `protobuf:"fixed32,1410,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +777,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_prescription_proto_msgTypes[4]
+	mi := &file_prescription_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +790,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_prescription_proto_rawDescGZIP(), []int{4}
+	return file_prescription_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Course) GetDoses() int64 {
@@ -447,6 +807,20 @@ func (x *Course) GetLatestMs() []int64 {
 	return nil
 }
 
+func (x *Course) GetDropped() int64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Course) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
 func (x *Course) GetAccepted() []string {
 	if x != nil {
 		return x.Accepted
@@ -454,21 +828,186 @@ func (x *Course) GetAccepted() []string {
 	return nil
 }
 
+func (x *Course) GetListed() []*Listed {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Course) GetReplayed() *Listed {
+	if x != nil {
+		return x.Replayed
+	}
+	return nil
+}
+
+func (x *Course) GetRemovals() []uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+// Listed is one dose of a course.
+type Listed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When its task was admitted, and when it began to count.
+	AdmittedMs int64 `protobuf:"varint,2,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	AtMs       int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Quantity   int64 `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// How much has come off it, and how much of that by the movements that named only the prescription.
+	Off       int64    `protobuf:"varint,5,opt,name=off,proto3" json:"off,omitempty"`
+	Unnamed   int64    `protobuf:"varint,6,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Movements []string `protobuf:"bytes,7,rep,name=movements,proto3" json:"movements,omitempty"`
+	// One of those may have meant another dose.
+	InDoubt bool `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Only a removal that waits for the terms has these.
+	Patient       string `protobuf:"bytes,9,opt,name=patient,proto3" json:"patient,omitempty"`
+	Drug          string `protobuf:"bytes,10,opt,name=drug,proto3" json:"drug,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listed) Reset() {
+	*x = Listed{}
+	mi := &file_prescription_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listed) ProtoMessage() {}
+
+func (x *Listed) ProtoReflect() protoreflect.Message {
+	mi := &file_prescription_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listed.ProtoReflect.Descriptor instead.
+func (*Listed) Descriptor() ([]byte, []int) {
+	return file_prescription_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Listed) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Listed) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
+func (x *Listed) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Listed) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Listed) GetOff() int64 {
+	if x != nil {
+		return x.Off
+	}
+	return 0
+}
+
+func (x *Listed) GetUnnamed() int64 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return 0
+}
+
+func (x *Listed) GetMovements() []string {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *Listed) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Listed) GetPatient() string {
+	if x != nil {
+		return x.Patient
+	}
+	return ""
+}
+
+func (x *Listed) GetDrug() string {
+	if x != nil {
+		return x.Drug
+	}
+	return ""
+}
+
 var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x93\x02\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xf3\x05\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
-	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12%\n" +
+	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12,\n" +
+	"\awritten\x18\xbc\x04 \x03(\v2\x11.pharmacy.WrittenR\awritten\x12%\n" +
 	"\x0efirst_start_ns\x18\xba\x04 \x01(\x03R\ffirstStartNs\x12\x1f\n" +
 	"\n" +
 	"discharged\x18\xbb\x04 \x01(\bR\n" +
-	"discharged\x12\x1b\n" +
-	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\x12-\n" +
-	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\x93\x02\n" +
+	"discharged\x12$\n" +
+	"\rspans_restore\x18\xb0\x0e \x01(\bR\fspansRestore\x12)\n" +
+	"\aas_sent\x18\xbd\x04 \x01(\v2\x0f.pharmacy.TermsR\x06asSent\x12&\n" +
+	"\x05basis\x18\xbe\x04 \x01(\v2\x0f.pharmacy.TermsR\x05basis\x121\n" +
+	"\vdoses_basis\x18\xc1\x04 \x01(\v2\x0f.pharmacy.TermsR\n" +
+	"dosesBasis\x12-\n" +
+	"\tend_basis\x18\xc2\x04 \x01(\v2\x0f.pharmacy.TermsR\bendBasis\x12\x1f\n" +
+	"\vstops_at_ns\x18\xbf\x04 \x01(\x03R\tstopsAtNs\x12,\n" +
+	"\asenders\x18\xd8\x04 \x03(\v2\x11.pharmacy.MentionR\asenders\x12(\n" +
+	"\x05early\x18\xd9\x04 \x03(\v2\x11.pharmacy.MentionR\x05early\x12!\n" +
+	"\vparticulars\x18\xda\x04 \x03(\tR\vparticulars\x12-\n" +
+	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\x12 \n" +
+	"\vmust_resume\x18\xdb\x04 \x01(\bR\n" +
+	"mustResume\x12,\n" +
+	"\awording\x18\xc0\x04 \x01(\v2\x11.pharmacy.WordingR\awordingJ\x06\b\xa6\x04\x10\xa7\x04\"\xa6\x01\n" +
+	"\aWording\x12%\n" +
+	"\x0flatest_as_of_ns\x18\x01 \x01(\x03R\flatestAsOfNs\x12\x1f\n" +
+	"\vkeeps_visit\x18\x02 \x01(\bR\n" +
+	"keepsVisit\x12&\n" +
+	"\x0ftakes_effect_ns\x18\x03 \x01(\x03R\rtakesEffectNs\x12+\n" +
+	"\brestates\x18\x04 \x01(\v2\x0f.pharmacy.TermsR\brestates\"p\n" +
+	"\aMention\x12 \n" +
+	"\vparticulars\x18\x01 \x03(\tR\vparticulars\x12(\n" +
+	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\"\xe1\x03\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +
@@ -478,7 +1017,20 @@ const file_prescription_proto_rawDesc = "" +
 	"\x05as_of\x18\x06 \x01(\v2\x10.pharmacy.MomentR\x04asOf\x12\x17\n" +
 	"\aevery_s\x18\a \x01(\x03R\x06everyS\x12\x17\n" +
 	"\aearly_s\x18\b \x01(\x03R\x06earlyS\x12\x1b\n" +
-	"\tmax_doses\x18\t \x01(\x03R\bmaxDoses\"\x97\x01\n" +
+	"\tmax_doses\x18\t \x01(\x03R\bmaxDoses\x12\x14\n" +
+	"\x05visit\x18\x14 \x01(\tR\x05visit\x12\x1b\n" +
+	"\tbegins_ns\x18\x15 \x01(\x03R\bbeginsNs\x12\x1f\n" +
+	"\vkeeps_start\x18\x16 \x01(\bR\n" +
+	"keepsStart\x12\x19\n" +
+	"\blasts_ns\x18\x17 \x01(\x03R\alastsNs\x12\x19\n" +
+	"\buntil_ns\x18\x18 \x01(\x03R\auntilNs\x12!\n" +
+	"\fkeeps_limits\x18\x19 \x01(\bR\vkeepsLimits\x12\x1f\n" +
+	"\vvisit_alias\x18\x1a \x01(\tR\n" +
+	"visitAlias\"T\n" +
+	"\aWritten\x12\x14\n" +
+	"\x05visit\x18\x01 \x01(\tR\x05visit\x12\x19\n" +
+	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x18\n" +
+	"\bas_of_ns\x18\x03 \x01(\x03R\x06asOfNs\"\x97\x01\n" +
 	"\x06Status\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.pharmacy.Status.KindR\x04kind\x12%\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x10.pharmacy.MomentR\x04asOf\x12\x10\n" +
@@ -487,14 +1039,34 @@ const file_prescription_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +
-	"\aSTOPPED\x10\x02\",\n" +
+	"\aSTOPPED\x10\x02\"L\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x0e\n" +
-	"\x02ns\x18\x02 \x01(\x12R\x02ns\"W\n" +
+	"\x02ns\x18\x02 \x01(\x12R\x02ns\x12\x1e\n" +
+	"\vhas_no_zone\x18\x03 \x01(\bR\thasNoZone\"\x8c\x02\n" +
 	"\x06Course\x12\x14\n" +
 	"\x05doses\x18\x01 \x01(\x03R\x05doses\x12\x1b\n" +
-	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x1a\n" +
-	"\baccepted\x18\x03 \x03(\tR\bacceptedB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
+	"\tlatest_ms\x18\x02 \x03(\x03R\blatestMs\x12\x18\n" +
+	"\adropped\x18\x14 \x01(\x03R\adropped\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x15 \x01(\x03R\tdroppedMs\x12\x1a\n" +
+	"\baccepted\x18\x03 \x03(\tR\baccepted\x12(\n" +
+	"\x06listed\x18\x04 \x03(\v2\x10.pharmacy.ListedR\x06listed\x12-\n" +
+	"\breplayed\x18\xb0\x0e \x01(\v2\x10.pharmacy.ListedR\breplayed\x12\x1b\n" +
+	"\bremovals\x18\x82\v \x03(\aR\bremovalsJ\x04\b\x05\x10\x06\"\xfd\x01\n" +
+	"\x06Listed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vadmitted_ms\x18\x02 \x01(\x03R\n" +
+	"admittedMs\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x1a\n" +
+	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x10\n" +
+	"\x03off\x18\x05 \x01(\x03R\x03off\x12\x18\n" +
+	"\aunnamed\x18\x06 \x01(\x03R\aunnamed\x12\x1c\n" +
+	"\tmovements\x18\a \x03(\tR\tmovements\x12\x19\n" +
+	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x18\n" +
+	"\apatient\x18\t \x01(\tR\apatient\x12\x12\n" +
+	"\x04drug\x18\n" +
+	" \x01(\tR\x04drugB,Z*larchfield.example/unidose/pharmacy/storedb\x06proto3"
 
 var (
 	file_prescription_proto_rawDescOnce sync.Once
@@ -509,28 +1081,44 @@ func file_prescription_proto_rawDescGZIP() []byte {
 }
 
 var file_prescription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_prescription_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_prescription_proto_goTypes = []any{
 	(Status_Kind)(0),     // 0: pharmacy.Status.Kind
 	(*Prescription)(nil), // 1: pharmacy.Prescription
-	(*Terms)(nil),        // 2: pharmacy.Terms
-	(*Status)(nil),       // 3: pharmacy.Status
-	(*Moment)(nil),       // 4: pharmacy.Moment
-	(*Course)(nil),       // 5: pharmacy.Course
+	(*Wording)(nil),      // 2: pharmacy.Wording
+	(*Mention)(nil),      // 3: pharmacy.Mention
+	(*Terms)(nil),        // 4: pharmacy.Terms
+	(*Written)(nil),      // 5: pharmacy.Written
+	(*Status)(nil),       // 6: pharmacy.Status
+	(*Moment)(nil),       // 7: pharmacy.Moment
+	(*Course)(nil),       // 8: pharmacy.Course
+	(*Listed)(nil),       // 9: pharmacy.Listed
 }
 var file_prescription_proto_depIdxs = []int32{
-	2, // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
-	3, // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
-	4, // 2: pharmacy.Terms.start:type_name -> pharmacy.Moment
-	4, // 3: pharmacy.Terms.end:type_name -> pharmacy.Moment
-	4, // 4: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
-	0, // 5: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
-	4, // 6: pharmacy.Status.as_of:type_name -> pharmacy.Moment
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: pharmacy.Prescription.terms:type_name -> pharmacy.Terms
+	6,  // 1: pharmacy.Prescription.status:type_name -> pharmacy.Status
+	5,  // 2: pharmacy.Prescription.written:type_name -> pharmacy.Written
+	4,  // 3: pharmacy.Prescription.as_sent:type_name -> pharmacy.Terms
+	4,  // 4: pharmacy.Prescription.basis:type_name -> pharmacy.Terms
+	4,  // 5: pharmacy.Prescription.doses_basis:type_name -> pharmacy.Terms
+	4,  // 6: pharmacy.Prescription.end_basis:type_name -> pharmacy.Terms
+	3,  // 7: pharmacy.Prescription.senders:type_name -> pharmacy.Mention
+	3,  // 8: pharmacy.Prescription.early:type_name -> pharmacy.Mention
+	2,  // 9: pharmacy.Prescription.wording:type_name -> pharmacy.Wording
+	4,  // 10: pharmacy.Wording.restates:type_name -> pharmacy.Terms
+	6,  // 11: pharmacy.Mention.status:type_name -> pharmacy.Status
+	7,  // 12: pharmacy.Terms.start:type_name -> pharmacy.Moment
+	7,  // 13: pharmacy.Terms.end:type_name -> pharmacy.Moment
+	7,  // 14: pharmacy.Terms.as_of:type_name -> pharmacy.Moment
+	0,  // 15: pharmacy.Status.kind:type_name -> pharmacy.Status.Kind
+	7,  // 16: pharmacy.Status.as_of:type_name -> pharmacy.Moment
+	9,  // 17: pharmacy.Course.listed:type_name -> pharmacy.Listed
+	9,  // 18: pharmacy.Course.replayed:type_name -> pharmacy.Listed
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_prescription_proto_init() }
@@ -544,7 +1132,7 @@ func file_prescription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prescription_proto_rawDesc), len(file_prescription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

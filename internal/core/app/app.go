@@ -11,6 +11,9 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 )
 
+// CallsDeferred is what a record says of a parked task, unless its application has words for that.
+const CallsDeferred = "its last calls are deferred"
+
 // Definition is all that the library knows of an application.
 type Definition struct {
 	// Name is that of the binary. It also begins the name of the configuration file and of
@@ -49,9 +52,13 @@ type Definition struct {
 
 	// Event returns the kind of the event of a task in that state, or "" to show none. It is nil if the application has no events.
 	Event func(request []byte, state string) string
+	// FactWord is the Fact of once.Words.
+	FactWord string
 
 	// Dockets has the names of the tables that clients revise.
 	Dockets []string
+	// Namesakes, unless empty, is the claims' name for the table whose dockets are numbered as tasks are.
+	Namesakes string
 
 	// Doors adds the application's own routes and doors to a *host.Host. That type is in a
 	// layer above this one.

@@ -5,27 +5,34 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // The settings may mark a system as one whose calls can be deferred. Tasks then pass their
 // point of no return whether or not it is in reach, and those that it keeps waiting are
-// parked: see park.go.
+// parked: see park.go. A fact's calls can be deferred at any system.
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
 	if c.instance().IsNobody() && !c.task.waits() {
 		return false
 	}
-	return c.task.engine.pool.MayDefer(c.spec.system) && !c.hasLane
+	return c.task.engine.pool.MayDeferFor(c.spec.system, c.task.isFact) && !c.hasLane
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
+// One that a docket or a cut-off may stop does not commit: it would leave the lanes in which a stop finds it.
 func (t liveTask) mayCommitUnsent() (unsent bool) {
 	if !t.engine.pass.commitAsked || !t.canFail() {
 		return false
+	}
+	for i := range t.claims() {
+		if subjects.MayStop(t.engine.rules, t.plannedClaim(i)) {
+			return false
+		}
 	}
 	for i := range t.callCount() {
 		if call := t.call(i); call.unfinished() && t.hasMade(i) {
@@ -50,8 +57,7 @@ func (t liveTask) parkIfDeferred() {
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
 			t.isListed = true
-			in.AwaitParking(t.number)
-			due = due || t.engine.pool.Defers(in)
+			due = t.engine.pool.AwaitParking(in, t.number, t.isFact) || due
 		}
 	}
 	if !due {

@@ -107,23 +107,133 @@ func TestAnOrderWaitsForALinkedIDsCallThatIsOut(t *testing.T) {
 	wantUnsettled(t, c, "bob", false)
 }
 
-func TestAWaitingOrderTakesALinkUnlessALaterOneHasGoneWithoutIt(t *testing.T) {
-	for _, overtaken := range []bool{false, true} {
+func unlinkIDs(t *testing.T, c *et.Cell, a, b string) {
+	t.Helper()
+	c.Tick(time.Millisecond)
+	if refusal := changePatient(t, c, linkOf(c, a, b).Undoing); refusal != engine.Accepted {
+		t.Fatalf("the unlink met refusal %d", refusal)
+	}
+}
+
+func TestAnOrderGoesByTheLinksOfItsPositionWhateverComesLater(t *testing.T) {
+	for name, later := range map[string]func(*et.Cell){
+		"nothing":                func(*et.Cell) {},
+		"the link with new date": func(c *et.Cell) { linkIDs(t, c, "ann", "bob") },
+		"another link's date":    func(c *et.Cell) { linkIDs(t, c, "bob", "cy") },
+		"an old discharge": func(c *et.Cell) {
+			changePatient(t, c, pharmacy.Discharge{Hospital: et.Hospital, Patient: "ann", Visit: "v0", At: stampOf(c.Now.Add(-day))}.Change)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			linkIDs(t, c, "bob", "cy")
+			c.Dispense(orderOf(c, "o1", "cy", 3))
+			c.Close("cabinet")
+			c.Place(orderOf(c, "waiting", "ann", 2), et.Free)
+			linkIDs(t, c, "ann", "bob")
+			c.Tick(time.Millisecond)
+			later(c)
+			c.Want("waiting", "pending")
+			for _, id := range []string{"ann", "bob", "cy"} {
+				wantUnsettled(t, c, id, true)
+			}
+			c.Tick(et.Deadline + time.Second)
+			wantUnsettled(t, c, "ann", false)
+		})
+	}
+}
+
+func TestAnUnlinkAndADischargeReachAnOrderThatGoesByTheFormerLink(t *testing.T) {
+	for _, isOut := range []bool{false, true} {
 		c := et.New(t)
-		c.Dispense(orderOf(c, "o1", "bob", 3))
-		c.Close("cabinet")
-		c.Place(orderOf(c, "waiting", "ann", 2), et.Free)
-		if overtaken {
-			placeAtOnce(c, c.Order("later", "bob", "aspirin"), et.Unlisted)
-		}
+		prescribe(t, c)
 		linkIDs(t, c, "ann", "bob")
-		if wantUnsettled(t, c, "ann", overtaken); !overtaken {
-			c.Want("waiting", "rejected dose_limit")
+		if !isOut {
+			c.Close("cabinet")
+		}
+		bobs := prescribed(c, "bobs", 1)
+		bobs.Patient = "bob"
+		c.Place(bobs, et.Free)
+		unlinkIDs(t, c, "ann", "bob")
+		wantUnsettled(t, c, "ann", true)
+		discharge(t, c, "ann")
+		if wantUnsettled(t, c, "ann", isOut); !isOut {
+			c.Want("bobs", "failed cancelled")
 			continue
 		}
-		c.Want("waiting", "pending")
-		c.Tick(et.Deadline + time.Second)
+		c.Reply("cabinet", "bobs", et.Released)
 		wantUnsettled(t, c, "ann", false)
+	}
+}
+
+func TestADischargeSparesTheOwnOrderOfAnIDThatWasUnlinked(t *testing.T) {
+	c := et.New(t)
+	linkIDs(t, c, "ann", "bob")
+	c.Close("cabinet")
+	c.Place(orderOf(c, "bobs", "bob", 1), et.Free)
+	unlinkIDs(t, c, "ann", "bob")
+	discharge(t, c, "ann")
+	c.Want("bobs", "pending")
+}
+
+func TestAnOrderThatWaitsIsNotCheckedAgainAfterAnUnlink(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(orderOf(c, "bobs", "bob", 3))
+	linkIDs(t, c, "ann", "bob")
+	c.Place(orderOf(c, "ahead", "ann", 1), et.Free)
+	c.Place(orderOf(c, "behind", "ann", 2), et.Free)
+	for c.LastPosition() < 3 { // It stands aside at first.
+		c.Tick(100 * time.Millisecond)
+	}
+	unlinkIDs(t, c, "ann", "bob")
+	c.Reply("cabinet", "ahead", et.Released)
+	c.Want("behind", "rejected dose_limit")
+}
+
+func TestAReadThatTakesALinkHasTheDosesBeforeThat(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(orderOf(c, "b1", "bob", 1))
+	began := c.LastPosition()
+	c.Dispense(orderOf(c, "b2", "bob", 1))
+	linkIDs(t, c, "ann", "bob")
+	if read := c.Doses("ann", began); len(read.Doses) != 2 || read.Position != c.LastPosition() {
+		t.Errorf("a read that began at position %d has %+v", began, read)
+	}
+}
+
+func TestLinkedIDsShareTheRoomOfOnePatient(t *testing.T) {
+	admitted := func(ids int) (count int) {
+		c := et.New(t)
+		for i := 1; i < ids; i++ {
+			linkIDs(t, c, "p0", fmt.Sprint("p", i))
+		}
+		for count < 300 && c.Offer(orderOf(c, fmt.Sprint("o", count), fmt.Sprint("p", count%ids), 1)).Created {
+			count++
+		}
+		return count
+	}
+	if alone, linked := admitted(1), admitted(8); linked != alone {
+		t.Errorf("one id has room for %d orders, and eight linked ones for %d", alone, linked)
+	}
+}
+
+// Its reason must not depend on whether the pass of the order ahead has woken it, which a replica that has restarted can't know.
+func TestAnOrderBehindALinkedIDsFailsAsOneBehindItsOwnDoes(t *testing.T) {
+	reasonFor := func(patient string) string {
+		c := et.New(t)
+		linkIDs(t, c, "ann", "bob")
+		c.Place(c.Order("lost", "ann", "warfarin"), et.Free)
+		c.TimeOut()
+		c.Place(c.Order("next", "ann", "warfarin"), et.Free)
+		for c.LastPosition() < 2 { // It stands aside at first.
+			c.Tick(100 * time.Millisecond)
+		}
+		c.Place(orderOf(c, "behind", patient, 1), et.Free)
+		c.Tick(et.Deadline + time.Second)
+		return c.Lookup("behind").Reason
+	}
+	if own, linked := reasonFor("ann"), reasonFor("bob"); own != "blocked" || linked != own {
+		t.Errorf("it fails as %q under the same id, and as %q under a linked one", own, linked)
 	}
 }
 
@@ -195,7 +305,7 @@ func TestADischargeCancelsALaterOrderUnderAPrescriptionThatItStops(t *testing.T)
 func TestPatientsAreBounded(t *testing.T) {
 	c := et.New(t)
 	discharge(t, c, "ann")
-	if c.Tick(374 * day); len(docketKeys(c)) > 0 {
+	if c.Tick(740 * day); len(docketKeys(c)) > 0 {
 		t.Errorf("the cell still has %q", docketKeys(c))
 	}
 	for i := range subjects.MaxIDs - 1 {

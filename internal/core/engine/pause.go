@@ -71,6 +71,10 @@ func (c call) pausesPastDeadline() bool {
 // isPaused is for a call that is about to be bound. A task with no time left gives up, and lets its lanes go on.
 func (t liveTask) isPaused(call call) bool {
 	switch {
+	case t.isFact && t.engine.pool.TakesNoFact(call.instance()):
+		t.waitsForSystem, t.isListed = call.servedBy, true
+		t.noteWaitFor(call.spec.Name, call.instance())
+		call.instance().AwaitTurnOfFacts(t.number)
 	case !call.mustPause():
 		return false
 	case call.outlastsDeadline():

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
@@ -15,28 +16,14 @@ func (e *Engine) RetentionMS() int64 { return e.ages.RetentionMS() }
 // mayRepeatLapsed stands in for the forgotten date that a lapsed copy will raise once its slot expires.
 func (e *Engine) mayRepeatLapsed(at ondisk.Stored, plan *planning.Plan) bool {
 	if at.Lapsed == nil || plan.Undated {
-		return false
+		return at.Lapsed != nil && plan.Fact
 	}
 	record, program := e.decodeRecord(at.Lapsed)
 	return plan.DatedNS <= ondisk.DateMS(e.state.Settings, record, program.Plan())*ondisk.NsPerMS
 }
 
-// isCancelledAsOfNow reports whether the task has a cancellation that will last for a whole retention more.
-func (e *Engine) isCancelledAsOfNow(task *wire.Task) bool {
-	switch {
-	case task.Cancellation == nil:
-		return false
-	case task.EndedMs == 0:
-		return true
-	}
-	return ondisk.KeptFromMS(task) >= e.state.NowMs
-}
-
-// A renewal reaches a little ahead, so that a sender which keeps repeating itself takes few slots.
-const maxRenewalLeadMS, renewalsPerRetention = 60_000, 1000
-
 // renewCancellation lets the answer to a repeated cancellation speak for a retention of its own.
 func (e *Engine) renewCancellation(key taskKey, record *wire.Task) {
-	record.KeptFromMs = e.state.NowMs + min(maxRenewalLeadMS, e.state.Settings.GetRetentionMs()/renewalsPerRetention)
+	record.KeptFromMs = identity.RenewedMS(e.state.NowMs, e.state.Settings.GetRetentionMs())
 	e.refile(key, record, programOf(e.rules, record))
 }

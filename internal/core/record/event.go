@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"fmt"
+	"reflect"
+	"strconv"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -25,6 +28,9 @@ type Event struct {
 	Incident json.RawMessage `json:"incident,omitempty"`
 }
 
+// EventFields are the names of an Event's members.
+var EventFields = namesOf(reflect.TypeFor[Event]())
+
 // KindOfEvent is empty for one that the application does not show.
 func KindOfEvent(definition *app.Definition, kept *wire.TenantEvent) string {
 	if kept.Incident != nil {
@@ -42,7 +48,7 @@ func TaskOfEvent(kept *wire.TenantEvent) (id string, request []byte) {
 	return id, kept.Incident.Request
 }
 
-// ShowEvent returns, as JSON, an Event of that cell with its task's request.
+// ShowEvent returns, as JSON, an Event of that cell with its task's request. A fact's has its notes too.
 func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.TenantEvent) (_ json.RawMessage, err error) {
 	id, request := TaskOfEvent(kept)
 	shown := Event{Kind: KindOfEvent(definition, kept), At: time.UnixMilli(kept.AtMs).UTC(), Reason: kept.Reason}
@@ -50,16 +56,23 @@ func ShowEvent(definition *app.Definition, cell, tenant string, kept *wire.Tenan
 	if kept.Incident.GetRaised() { // Its own id has its task's admission, and a resend after a restore has another.
 		about = id + "/" + kept.Incident.Kind
 	}
+	if kept.Use != 0 {
+		about += " " + strconv.FormatUint(kept.Use, 16)
+	}
 	shown.ID = eventID(tenant, about, shown.Kind)
 	for first, isOverride := engine.FirstOf(id); isOverride; first, isOverride = engine.FirstOf(id) {
 		shown.Override, id = cmp.Or(shown.Override, id), first
 	}
 	if kept.Incident != nil {
-		if shown.Incident, err = ShowIncident(definition, cell, kept.Incident); err != nil {
+		if shown.Incident, err = showIncident(definition, cell, kept.Incident, kept.Incident.Told == wire.Incident_AMENDMENT_WITHHELD); err != nil {
 			return nil, err
 		}
 	}
-	return WithRequest(definition, shown, tenant, id, request)
+	event, err := WithRequest(definition, shown, tenant, id, request)
+	if err != nil || len(kept.Notes) == 0 {
+		return event, err
+	}
+	return fmt.Appendf(event[:len(event)-1], `,"notes":{%s}}`, kept.Notes), nil
 }
 
 // eventID is made only of what a move and a restore keep. Its 20 letters and digits fit other protocols' ids.

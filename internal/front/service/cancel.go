@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -22,8 +24,8 @@ type Cancellation struct {
 	Settled bool
 	// Signature is that of the first cancellation of the id.
 	record.Signature
-	// redelivered is the id of its task, if a call that is out has been sent again under its key.
-	redelivered string
+	// redelivered has the id of its task, if a call that is out has been sent again under its key.
+	redelivered []string
 	// Unknown says that the id has no task. One that has expired may have taken effect.
 	Unknown bool
 }
@@ -46,40 +48,99 @@ func cancellingRole(grant access.Grant) access.Role {
 // Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.
 // If a call of the task is out, it waits to hear how that ends, for no longer than wait.
 func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
-	return s.Withdraw(ctx, grant, Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}, wait)
+	w := Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}
+	if s.App.Namesakes == "" {
+		return s.Withdraw(ctx, grant, w, wait)
+	}
+	// It has no change for a docket with that id, whose rules refuse it unless they have stopped every task already.
+	stored, reading, err := s.withdraw(ctx, grant, w, &wire.Revise{Tenant: tenant, State: s.App.Namesakes, Key: id}, false, wait)
+	if err != nil {
+		return nil, err
+	}
+	if stored == nil { // The particulars contradict all but the docket.
+		return nil, s.Worded(ErrOtherTask)
+	}
+	if err := s.awaitRedelivery(ctx, grant, tenant, reading.GetRedelivered()); err != nil {
+		return nil, unlessUnauthorized(err)
+	}
+	stored.Settled = stored.Settled && !reading.GetBusy()
+	return stored, nil
 }
 
 // A Withdrawal is all that a door can say of a cancellation.
 type Withdrawal struct {
-	Tenant, ID, Why    string
-	Particulars        []string
-	Holds, OnlyIfKnown bool
-	Dated              time.Time
-	ReadBy             uint32
-	KnownAs            []string
+	Tenant, ID, Why      string
+	Particulars          []string
+	Holds, OnlyIfKnown   bool
+	Dated                time.Time
+	ReadBy               uint32
+	KnownAs, OnlyKnownAs []string
+	Numbers              []string
 }
 
-// Withdraw is Cancel for such a door.
+// Withdraw is Cancel for such a door. It looks at no docket.
 func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
-	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckName(s.idField, engine.SendersID(w.ID)), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
-		return nil, err
+	stored, _, err := s.withdraw(ctx, grant, w, nil, false, wait)
+	return stored, err
+}
+
+// WithdrawEither is Withdraw and Revise as one command, for an id that may be a task's or a docket's. It returns nil for a part that was not meant.
+func (s Service) WithdrawEither(ctx context.Context, grant access.Grant, w Withdrawal, c Change, docketFirst bool) (*Cancellation, *wire.DocketReading, error) {
+	namesake, err := s.revisionOf(grant, c)
+	if err != nil {
+		return nil, nil, err
 	}
+	deadline := time.Now().Add(c.Wait)
+	stored, reading, err := s.withdraw(ctx, grant, w, namesake, docketFirst, c.Wait)
+	if errors.Is(err, ErrCannotTell) {
+		err = &ConflictError{s.App.Say("a {task} has that id, and so has one of another {subject}'s " + c.Claim.State[len(docket.Mark):] + "; nothing was stopped, so name the {subject}")}
+	}
+	if err != nil || reading == nil {
+		return stored, nil, err
+	}
+	if reading.Revision != nil || reading.Busy { // Otherwise there is nothing to show.
+		reading, err = s.showChanged(ctx, grant, c.DocketQuery, reading, deadline)
+	}
+	return stored, reading, err
+}
+
+func (s Service) withdraw(ctx context.Context, grant access.Grant, w Withdrawal, namesake *wire.Revise, docketFirst bool, wait time.Duration) (*Cancellation, *wire.DocketReading, error) {
+	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckName(s.idField, engine.SendersID(w.ID)), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
+		return nil, nil, err
+	}
+	cancel := w.Command(grant)
+	cancel.Namesake, cancel.DocketFirst = namesake, docketFirst
+	deadline := time.Now().Add(wait)
+	if err := s.giveNoticeIfStored(ctx, grant, w.Tenant, w.ID, wait); err != nil {
+		return nil, nil, err
+	}
+	answer := s.commandAs(ctx, grant, w.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
+	withdrawn := &wire.Withdrawn{}
+	if namesake != nil {
+		if err := withdrawn.UnmarshalVT(answer.Record); err != nil {
+			return nil, nil, err
+		}
+		if answer.Record = withdrawn.Task; withdrawn.Task == nil {
+			return nil, withdrawn.Docket, s.refusal(answer)
+		}
+	}
+	stored, err := s.cancellationIn(ctx, grant, answer)
+	if err == nil && !stored.Settled {
+		stored, err = s.awaitCall(ctx, grant, cancel, stored, deadline)
+	}
+	return stored, withdrawn.Docket, err
+}
+
+// Command returns the withdrawal as the holder of that grant sends it.
+func (w Withdrawal) Command(grant access.Grant) *wire.Cancel {
 	cancel := &wire.Cancel{
 		Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why,
-		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs,
+		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs, OnlyKnownAs: w.OnlyKnownAs, Numbers: w.Numbers,
 	}
 	if !w.Dated.IsZero() {
 		cancel.DatedNs = max(1, int64(w.Dated.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would wrap round.
 	}
-	deadline := time.Now().Add(wait)
-	if err := s.giveNoticeIfStored(ctx, grant, w.Tenant, w.ID, wait); err != nil {
-		return nil, err
-	}
-	stored, err := s.cancellationIn(ctx, grant, s.commandAs(ctx, grant, w.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait))
-	if err != nil || stored.Settled {
-		return stored, err
-	}
-	return s.awaitCall(ctx, grant, cancel, stored, deadline)
+	return cancel
 }
 
 // unlessUnauthorized is for a token that ends once its cancellation may be stored. To refuse it would say that nothing was.
@@ -92,7 +153,7 @@ func unlessUnauthorized(err error) error {
 
 // awaitCall waits to hear how a call that is out ends.
 func (s Service) awaitCall(ctx context.Context, grant access.Grant, cancel *wire.Cancel, stored *Cancellation, deadline time.Time) (*Cancellation, error) {
-	if err := s.awaitRedelivery(ctx, grant, cancel.Tenant, stored); err != nil {
+	if err := s.awaitRedelivery(ctx, grant, cancel.Tenant, stored.redelivered); err != nil {
 		return nil, unlessUnauthorized(err)
 	}
 	wait := time.Until(deadline)
@@ -110,21 +171,19 @@ func (s Service) awaitCall(ctx context.Context, grant access.Grant, cancel *wire
 }
 
 // awaitRedelivery keeps the sender from being told that nothing more is sent, while a vote that can't be recalled waits at a shim.
-func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant string, stored *Cancellation) error {
-	if stored.redelivered == "" {
+func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant string, ids []string) error {
+	if len(ids) == 0 {
 		return nil
 	}
 	return s.read(ctx, grant, tenant, redeliveryWait, func(e *engine.Engine, _ uint64) bool {
-		return !e.HasUnsentRedelivery(tenant, stored.redelivered)
+		return !slices.ContainsFunc(ids, func(id string) bool { return e.HasUnsentRedelivery(tenant, id) })
 	})
 }
 
 func cancellationOf(task *wire.Task) *Cancellation {
 	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation), Unknown: task.Request == nil}
-	for _, call := range task.Calls {
-		if call.GetBinding().GetFollowUp().GetRedeliveries() > 0 {
-			stored.redelivered = task.Id
-		}
+	if docket.WasRedelivered(task) {
+		stored.redelivered = []string{task.Id}
 	}
 	return stored
 }

@@ -32,7 +32,8 @@ type ListQuery struct {
 	// After is empty, or the Next of the page before.
 	After string
 	// Only, unless nil, takes from the page each task whose id it denies. Those count toward the Limit, and are not in the trail.
-	Only func(id string) bool
+	Only  func(id string) bool
+	Facts bool
 }
 
 // List is one page of tasks, the latest admitted first.
@@ -43,7 +44,14 @@ type List struct {
 	// At is the cell's time when it was made.
 	At time.Time
 
-	next *engine.ListPlace
+	next    *engine.ListPlace
+	horizon Horizon
+}
+
+// A Horizon is a once.Horizon, which explains it.
+type Horizon struct {
+	Moves, Position uint64
+	Gone            time.Time
 }
 
 // States names all that a task can be in.
@@ -51,7 +59,7 @@ func (s Service) States() []string {
 	return []string{record.Pending, record.InDoubt, s.App.Done, engine.Rejected, engine.Failed, engine.Unexplained}
 }
 
-// List returns a page of the tasks that are in flight, are parked or have a record. It leaves facts out.
+// List returns a page of the tasks that are in flight, are parked or have a record. It has facts only if it is asked to.
 func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*List, error) {
 	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
 		return nil, err
@@ -60,7 +68,7 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	if err != nil {
 		return nil, err
 	}
-	list, err := s.page(ctx, grant, query, func(id string) bool { return !callid.IsFact(id) && (q.Only == nil || q.Only(id)) })
+	list, err := s.page(ctx, grant, query, func(id string) bool { return (q.Facts || !callid.IsFact(id)) && (q.Only == nil || q.Only(id)) })
 	if err == nil {
 		err = s.noteListed(ctx, grant, q, list.Records)
 	}
@@ -73,7 +81,12 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 func (s Service) page(ctx context.Context, grant access.Grant, query engine.ListQuery, only func(id string) bool) (list *List, err error) {
 	var begun *engine.List
 	var nowMS int64
-	err = s.scan(ctx, grant, query.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
+	var horizon Horizon
+	look := func(e *engine.Engine) {
+		begun, nowMS = e.BeginList(query), e.NowMS()
+		horizon = Horizon{e.Moves(query.Tenant), e.LastPosition(), time.UnixMilli(max(e.GoneMS(), begun.Carriers.GoneMS)).UTC()}
+	}
+	err = s.scan(ctx, grant, query.Tenant, look, func(view *engine.View) (_ int, err error) {
 		tasks, next := view.FinishList(begun)
 		list, err = s.decodeList(tasks, next, only)
 		return sizeOf(tasks), err
@@ -81,7 +94,7 @@ func (s Service) page(ctx context.Context, grant access.Grant, query engine.List
 	if err != nil {
 		return nil, err
 	}
-	list.At = time.UnixMilli(nowMS).UTC()
+	list.At, list.horizon = time.UnixMilli(nowMS).UTC(), horizon
 	return list, nil
 }
 
@@ -143,7 +156,7 @@ func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery
 }
 
 // Scan is once.Server.Scan, but for the trail.
-func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to time.Time, visit func(*record.Record) (more bool, _ error)) error {
+func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to time.Time, saw func(Horizon), visit func(*record.Record) (more bool, _ error)) error {
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
 		return err
 	}
@@ -156,6 +169,7 @@ func (s Service) Scan(ctx context.Context, grant access.Grant, tenant string, to
 		if err != nil {
 			return err
 		}
+		saw(list.horizon)
 		for _, task := range list.Records {
 			if more, err := visit(task); !more || err != nil {
 				return err

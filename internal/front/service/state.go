@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
 )
 
@@ -28,7 +29,7 @@ type Query struct {
 	Less        time.Duration
 }
 
-// Read returns a stored value. The trail shows it as a read whose subject is the key.
+// Read returns a stored value. The trail shows it as a read whose subject is the key, and as one of each id that is linked to that.
 func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Claim, q Query) (found Reading, err error) {
 	tenant, what := q.Tenant, cmp.Or(q.What, claim.State)
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
@@ -36,12 +37,12 @@ func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Clai
 	}
 	var reading engine.Reading
 	err = s.read(ctx, grant, tenant, q.Wait, func(e *engine.Engine, position uint64) (ready bool) {
-		found = Reading{Cell: e.Cell(), Position: position, Moves: e.Moves(tenant)}
 		if q.SoFar {
-			reading = e.ReadSoFar(tenant, claim, position)
-			return true
+			reading, ready = e.ReadSoFar(tenant, claim, position), true
+		} else {
+			reading, ready = e.Read(tenant, claim, position)
 		}
-		reading, ready = e.Read(tenant, claim, position)
+		found = Reading{Cell: e.Cell(), Position: reading.Position, Moves: e.Moves(tenant)}
 		return ready
 	})
 	if found.Value = reading.Plain(); err == nil && claim.History {
@@ -49,7 +50,11 @@ func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Clai
 		found.Value, err = s.fetchHistory(ctx, grant, tenant, reading, found.Moves)
 	}
 	if err == nil {
-		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""))
+		var linked []*wire.Event
+		for _, key := range reading.LinkedKeys() {
+			linked = append(linked, eventOf(grant, what, tenant, key, ""))
+		}
+		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""), linked...)
 	}
 	if err != nil {
 		return Reading{}, err

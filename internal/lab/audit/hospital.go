@@ -64,6 +64,8 @@ type order struct {
 	seenUS   int64 // end of the first answer with a record
 	placedUS int64 // end of the first answer with a position
 	endedUS  int64 // end of the first answer with a final record
+	// rivals has the quantity of each sending that may be the one admitted, if it is a movement with no record.
+	rivals []int
 }
 
 func (o *order) state() string {
@@ -123,9 +125,9 @@ func (h *hospital) check() {
 		if o.isDose() != no {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}
-		if course := h.course(o); course != "" {
-			h.prescription(course).add(o)
-		}
+		h.fileUnder(o)
+	}
+	for _, o := range h.orders {
 		if o.isMovement() {
 			h.fileMovement(o)
 		}
@@ -138,6 +140,7 @@ func (h *hospital) check() {
 		if o.isMovement() {
 			h.checkMovementsCalls(o)
 			h.checkEffect(o)
+			h.checkCourse(o)
 			continue
 		}
 		h.checkCalls(o)

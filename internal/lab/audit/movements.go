@@ -43,11 +43,35 @@ func (r *record) asOrder() error {
 	return nil
 }
 
+// inferMovement is inferFields for a movement. That counts whether or not it makes a call, so the logs may not tell its sendings apart.
+// It takes the first that they don't rule out, and keeps the quantities of all such.
+func (o *order) inferMovement() {
+	isRuledOut := func(a *answer) bool {
+		entry := o.actions[register]
+		cameBefore := func(done *action) bool { return done != nil && done.atUS != 0 && done.atUS < a.StartUS }
+		return entry != nil && entry.request.Quantity != a.Request.Quantity || slices.ContainsFunc(o.actions[:], cameBefore)
+	}
+	sent := slices.DeleteFunc(slices.Clone(o.answers), func(a *answer) bool { return a.Op != opOrder || a.refused() })
+	if possible := slices.DeleteFunc(slices.Clone(sent), isRuledOut); len(possible) > 0 {
+		sent = possible
+	}
+	slices.SortStableFunc(sent, func(a, b *answer) int { return cmp.Compare(a.StartUS, b.StartUS) })
+	for _, a := range slices.Backward(sent) {
+		o.fields, o.rivals = a.Request, append(o.rivals, a.Request.Quantity)
+	}
+}
+
+// quantities returns the least and the most that its quantity can be.
+func (o *order) quantities() (least, most int) {
+	if len(o.rivals) == 0 {
+		return o.fields.Quantity, o.fields.Quantity
+	}
+	return slices.Min(o.rivals), slices.Max(o.rivals)
+}
+
 func (o *order) effect() string {
-	for _, a := range o.answers {
-		if a.record != nil && a.record.Effect != "" {
-			return a.record.Effect
-		}
+	if r := o.resolved(); r != nil {
+		return r.Effect
 	}
 	return ""
 }
@@ -59,7 +83,7 @@ func (o *order) has(effect string) certainty {
 		return certainly(o.effect() == effect)
 	case o.sentUS == never, (o.fields.Kind == taken) == (effect == cameOff):
 		return no
-	case o.record != nil && o.fields.Of == "":
+	case o.record != nil && o.fields.Of == "" && !o.mayNameOnlyAPrescription():
 		return certainly(effect == newDose)
 	}
 	return maybe
@@ -82,19 +106,11 @@ func (o *order) countsFrom() period {
 	return period{us, us}
 }
 
-// course is the prescription that it counts under. A removal may give an order's id for that.
-func (h *hospital) course(o *order) string {
-	if o.isMovement() && o.fields.Kind != taken {
-		return ""
-	}
-	if named := h.byID[o.fields.Of]; o.isMovement() && o.fields.Prescription == o.fields.Of && named != nil && named.endedUS < o.sentUS {
-		return cmp.Or(named.fields.Prescription, o.fields.Prescription)
-	}
-	return o.fields.Prescription
-}
-
 // named returns the order or the removal whose dose a movement names, or nil.
 func (h *hospital) named(m *order) *order {
+	if r := m.resolved(); r != nil && r.Dose != "" {
+		return h.byID[r.Dose]
+	}
 	named := h.byID[m.fields.Of]
 	if named != nil && named.isMovement() && m.fields.Kind == taken {
 		return nil
@@ -110,6 +126,11 @@ func (h *hospital) named(m *order) *order {
 
 // fileMovement follows the summing up of all orders.
 func (h *hospital) fileMovement(m *order) {
+	for _, dose := range h.dosesOfItsCourse(m) {
+		if m.resolved() == nil && dose != h.named(m) {
+			dose.movements = append(dose.movements, m)
+		}
+	}
 	if named := h.named(m); named != nil {
 		named.movements = append(named.movements, m)
 		if order := h.named(named); named.isMovement() && named.effect() == "" && order != nil {
@@ -120,14 +141,15 @@ func (h *hospital) fileMovement(m *order) {
 
 // left returns the least and the most that remains of a dose, given which movements have come and whose lines are read.
 func (dose *order) left(hasCome func(*order) certainty) (least, most int) {
-	least, most = dose.fields.Quantity, dose.fields.Quantity
+	least, most = dose.quantities()
 	for _, m := range dose.movements {
 		switch min(m.has(cameOff), hasCome(m)) {
 		case yes:
 			most -= m.fields.Quantity
 			fallthrough
 		case maybe:
-			least -= m.fields.Quantity
+			_, mostOff := m.quantities()
+			least -= mostOff
 		}
 	}
 	return max(0, least), most
@@ -152,14 +174,20 @@ func (h *hospital) checkEffect(m *order) {
 	if effect == "" {
 		return
 	}
+	if m.resolved().Dose != "" || m.mayNameOnlyAPrescription() && !h.mayNameADose(m) {
+		h.checkLatestDose(m)
+		return
+	}
 	fits := no
 	if named != nil {
-		kin := h.kinOfOrder(m, false)
+		kin := h.kinOfOrder(m)
 		fits = min(precedes(h.byID[m.fields.Of], m), precedes(named, m), named.isDose(), kin[named.fields.Patient], certainly(sameDrug(named.fields.Drug, m.fields.Drug)))
 		if fits == yes && h.mayHaveExpired(named, m.seenUS) || named.isMovement() && named.effect() == "" {
 			fits = maybe
 		}
-		fits = min(fits, m.fitsWhatIsLeftOf(named))
+		if fits = min(fits, m.fitsWhatIsLeftOf(named)); m.fields.Kind != taken {
+			fits = min(fits, h.hadLeftBy(named, m))
+		}
 	}
 	ifFits, otherwise := cameOff, noEffect
 	if m.fields.Kind == taken {
@@ -168,6 +196,16 @@ func (h *hospital) checkEffect(m *order) {
 	if !(effect == ifFits && fits != no || effect == otherwise && fits != yes) {
 		h.found.add(Serial, "wrong_effect", fmt.Sprintf("%+v had the effect %s", m.fields, effect), m, named)
 	}
+}
+
+// hadLeftBy says whether a dose is early enough for a return or a waste. One that has not asked the formulary may be a repeat, and then has no leeway.
+func (h *hospital) hadLeftBy(dose, m *order) certainty {
+	atUS := m.countsFrom().fromUS
+	hadLeft := dose.countsFrom().liesIn(period{0, atUS + h.Ahead.Microseconds()})
+	if m.agreed[formulary] == nil {
+		return min(hadLeft, max(maybe, dose.countsFrom().liesIn(period{0, atUS})))
+	}
+	return hadLeft
 }
 
 func (m *order) fitsWhatIsLeftOf(dose *order) certainty {
@@ -241,7 +279,9 @@ func (h *hospital) supersededUS(o *order) int64 {
 	us := int64(never)
 	sendersID, _, _ := strings.Cut(o.id, overrideSuffix)
 	for _, m := range h.removalsNaming[sendersID] {
-		us = min(us, m.StartUS)
+		if h.maySupersede(m, o) {
+			us = min(us, m.StartUS)
+		}
 	}
 	return us
 }
@@ -250,7 +290,8 @@ func (h *hospital) supersededUS(o *order) int64 {
 func (h *hospital) checkSuperseded(o *order) {
 	sendersID, _, _ := strings.Cut(o.id, overrideSuffix)
 	late := func(a *answer) bool {
-		return a.record != nil && a.Request.Of == sendersID && a.EndUS < o.sentUS && o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
+		return a.record != nil && a.Request.Of == sendersID && a.EndUS < o.sentUS && h.isSurelyOf(h.byID[a.Request.OrderID], o) &&
+			o.admitted.toUS-a.StartUS < (h.Retention-h.ClockSlack).Microseconds()
 	}
 	if o.released() && slices.ContainsFunc(h.removalsNaming[sendersID], late) {
 		h.found.add(NoGuess, "superseded_but_released", "a removal that names it had been answered before it was sent, but its dose was released", o)

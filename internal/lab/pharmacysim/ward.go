@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"larchfield.example/unidose/internal/core/engine/subjects"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/history"
@@ -19,9 +21,12 @@ import (
 var Ward = func() *workload.Workload {
 	load := *Prescribing
 	load.Draw, load.Rival, load.Revise, load.ShowDocket, load.AfterReplay = drawOrderOrMovement, wardRival, drawWardChange, showWardDocket, checkWardAfterReplay
-	load.Undated, load.Guessing = true, nil
+	load.Undated, load.Guessing, load.Found = true, nil, doseFound
 	return &load
 }()
+
+// doseFound is the one that a movement which names only its prescription has come off. It needs that dose's price.
+func doseFound(notes []byte) string { return gjson.Get("{"+string(notes)+"}", "dose").Str }
 
 // Movement returns the request for one, which must be well formed.
 func Movement(m history.Request) workload.Request {
@@ -100,10 +105,17 @@ func drawWardChange(at workload.Occasion) (workload.Request, *wire.Revise) {
 }
 
 func showWardDocket(of workload.Request, reading *wire.DocketReading) (any, bool, error) {
-	if _, isOfPatient := of.Own.(patientChange); isOfPatient {
-		return map[string]bool{"unsettled": reading.Busy}, reading.Busy, nil
+	c, isOfPatient := of.Own.(patientChange)
+	if !isOfPatient {
+		return showPrescription(of, reading)
 	}
-	return showPrescription(of, reading)
+	patient, shown := &wire.Subject{}, pharmacy.Linkage{Unsettled: reading.Busy}
+	err := patient.UnmarshalVT(reading.Terms)
+	if link := subjects.LinkTo(patient, c.of.SameAs); link != nil {
+		shown.AsOf, shown.Moves, shown.Position = time.Unix(0, link.AsOfNs).UTC().Format(time.RFC3339Nano), link.Moves, link.Position
+		shown.Linked = slices.Contains(patient.Linked, link.Other)
+	}
+	return shown, reading.Busy, err
 }
 
 // checkWardAfterReplay holds that a patient's other ids are those that its links lead to. A prescription's count is

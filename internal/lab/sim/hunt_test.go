@@ -32,6 +32,7 @@ var habitats = map[string]func(setup) bool{
 	"a machine that has lost its name counts beside its successor":           hasSpares,
 	"a name is handed over as it is proposed":                                hasSpares,
 	"a disk is erased before its successor has caught up":                    hasSpares,
+	"a lifted fence stamps no holders":                                       restoresWithSpares,
 	"a zone gets a third name":                                               hasSpares,
 	"a lifted fence takes no homes from the other cells":                     setup.restoresAmidMoves,
 	"a restored cell keeps the orders in flight of a hospital that has left": setup.restoresAmidMoves,
@@ -81,10 +82,13 @@ func workloadFor(bug string) *workload.Workload {
 	if strings.HasPrefix(bug, onAWard) {
 		return auditedTwice(pharmacysim.Ward)
 	}
+	if strings.HasPrefix(bug, amongNumbers) {
+		return auditedTwice(pharmacysim.Numbers)
+	}
 	return pharmacysim.Workload
 }
 
-const onAWard = "on a ward, "
+const onAWard, amongNumbers = "on a ward, ", "among shared numbers, "
 
 func lacksLogs(s setup) bool { return s.without != 0 }
 
@@ -93,9 +97,16 @@ func reassigns(s setup) bool { return s.reassigning }
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
 	"a replica that is heard is replaced":                     "TestAMachineThatIsOnlySlowKeepsItsName",
-	"a machine helps to commit the loss of its name":          "TestAHandoverForgetsNothingThoughTheTwoDisksThatHadItAreLost",
+	"a machine helps to commit the loss of its name":          "TestAHandoverForgetsNothingThoughItsSpareIsUnheardToo",
 	"suspects wait for a machine that is losing its name":     "TestAHandoverEndsThoughTheTwoDisksThatLackedItAreLost",
 	"an outage of the whole cell counts as silence":           "TestTheEndOfAnOutageReplacesNobody",
+	"a disk is erased on hearsay":                             "TestANewerDiskIsKeptThoughNothingFencesTheCellThatLacksIt",
+	"a successor has whatever it is asked about":              "TestANewerDiskIsKeptThoughNothingFencesTheCellThatLacksIt",
+	"a fenced cell hands over names":                          "TestAFencedCellHandsOverNoName",
+	"holders that the log lacks fence no cell":                "TestHoldersThatTheLogLacksFenceTheCell",
+	"three lost disks wait for no spare":                      "TestMachinesThatKnowOfNoHandoverFormNoCell",
+	"a raise overlooks the spares":                            "TestASpareOnAnOlderBuildHoldsBackTheRaiseOrGetsNoName",
+	"a spare that lacks the version gets a name":              "TestASpareOnAnOlderBuildHoldsBackTheRaiseOrGetsNoName",
 	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
 	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",

@@ -16,6 +16,8 @@ type told struct {
 	watched map[string]uint64
 	// goneMS is the latest date whose events a cell, or one that has sent it a tenant's page, may have let expire.
 	goneMS map[cellAndTenant]int64
+	// latest has the last event of each task and result.
+	latest map[string]*wire.TenantEvent
 }
 
 type cellAndTenant struct{ cell, tenant string }
@@ -43,11 +45,21 @@ func tellerOf(e *engine.Engine) teller {
 }
 
 func newTold() *told {
-	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}}
+	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}, map[string]*wire.TenantEvent{}}
+}
+
+// toldAmended stands for the result in the event of an incident which says that there is more to count than its task shows.
+const toldAmended = "amended"
+
+func resultOfEvent(event *wire.TenantEvent) string {
+	if event.Incident.GetTold() == wire.Incident_AMENDMENT_TOLD {
+		return toldAmended
+	}
+	return event.Result
 }
 
 func nameOfEvent(tenant string, event *wire.TenantEvent) string {
-	return fmt.Sprint(tenant, " ", event.Id, event.Incident.GetId(), " ", event.Result, " at ", event.AtMs)
+	return fmt.Sprint(tenant, " ", event.Id, event.Incident.GetId(), " ", resultOfEvent(event), " at ", event.AtMs)
 }
 
 // watchEvents is for an engine that is as far as any of its cell.
@@ -66,6 +78,7 @@ func (w *world) watchEvents(e *engine.Engine) {
 			}
 			first.again = first.again || known && event.Origin == nil
 			t.first[name] = first
+			w.checkUse(e, tenant, event)
 		}
 	}
 	t.watched[cell] = log.Last()

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -19,8 +19,11 @@ import (
 // The holders belong to the machine, and outlast its disk. See package succession.
 const holdersFile = "holders"
 
+// RevokedFile has the revoked keys that the machine has heard of.
+const RevokedFile = "revoked.json"
+
 // besideDisk is what a data folder may have that is no part of a disk. A new volume has the first.
-var besideDisk = []string{"lost+found", holdersFile, holdersFile + ".new"}
+var besideDisk = []string{"lost+found", holdersFile, holdersFile + ".new", RevokedFile, RevokedFile + ".new"}
 
 // markerName is the machine's, since two that have had one name may share a marker_dir.
 func (o Options) markerName() string { return o.Deployment + "-" + cmp.Or(o.Machine, o.Name) }
@@ -35,46 +38,33 @@ func ReadHolders(dir string) *wire.Holders {
 	return holders
 }
 
-// WriteHolders syncs them.
-func WriteHolders(dir string, holders *wire.Holders) error {
+// WriteHolders syncs them, with the owner's name. On a full disk it writes over the file's one block.
+func WriteHolders(dir, owner string, holders *wire.Holders) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	encoded := wire.Marshal(holders)
-	return durable.Replace(filepath.Join(dir, holdersFile), bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)))
-}
-
-// NameOn returns the id of the one of those names whose disk the folder has, or zero if it has no disk.
-func NameOn(dir, deployment string, names []string) (id uint64, err error) {
-	for i, name := range names {
-		s := &Store{Options: Options{Dir: dir, Deployment: deployment, Name: name}}
-		if _, err = s.readLabelOrMirror(); err == nil {
-			return uint64(i + 1), nil
-		} else if errors.Is(err, fs.ErrNotExist) && !s.exists(logFolder) {
-			return 0, nil
-		}
-	}
-	return 0, fmt.Errorf("%s has a disk that is of none of its cell's replicas: %w", dir, err)
-}
-
-// Erase deletes a disk that is not open. The marker goes first and the label last, so that one
-// which is half erased never passes for current, nor for empty.
-func Erase(options Options) error {
-	lock, err := durable.Lock(options.Dir)
-	if err != nil {
+	owned := proto.CloneOf(holders)
+	owned.Owner = owner
+	encoded, path := wire.Marshal(owned), filepath.Join(dir, holdersFile)
+	contents := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
+	err := durable.Replace(path, bytes.NewReader(contents))
+	if !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	defer lock.Close()
-	marker := filepath.Join(options.MarkerDir, options.markerName())
-	files, err := os.ReadDir(options.Dir)
-	if err := errors.Join(err, (&bootFile{path: marker}).remove(), (&bootFile{path: marker + actedSuffix}).remove()); err != nil {
+	file, unopened := os.OpenFile(path, os.O_WRONLY, 0)
+	if unopened != nil {
 		return err
 	}
-	var names []string
-	for _, file := range files {
-		if !slices.Contains(besideDisk, file.Name()) && file.Name() != labelFile {
-			names = append(names, file.Name())
-		}
+	_, err = file.Write(contents)
+	return errors.Join(err, file.Truncate(int64(len(contents))), file.Sync(), file.Close())
+}
+
+// MakeRoom deletes what a machine that is losing its name can do without: the copies of its executables, and
+// the second copy of a sound label. On a full disk it could otherwise never note the holders that let it erase the rest.
+func MakeRoom(options Options) error {
+	s := &Store{Options: options}
+	if _, err := s.readLabel(labelFile); err != nil {
+		return s.remove(buildsFolder)
 	}
-	return (&Store{Options: options}).remove(append(names, labelFile)...)
+	return s.remove(buildsFolder, labelMirror)
 }

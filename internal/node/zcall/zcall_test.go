@@ -113,3 +113,33 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestACallNamesItsCharacterSetOnlyIfItNeedsOne(t *testing.T) {
+	for by, want := range map[string]string{"Zoe": "", "Zoë": "UNICODE UTF-8"} {
+		sent := Question{Call: "c", Request: []byte(`{"by":"` + by + `"}`)}
+		text, err := sent.Encode("unidose", "cabinet", "1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		message, _ := er7.Parse(text)
+		if got, err := DecodeQuestion(message); message.Header().Field(18) != want || string(got.Request) != string(sent.Request) {
+			t.Errorf("%q was read as %s (%v)", text, got.Request, err)
+		}
+	}
+}
+
+func TestAnERRIsPartOfTheReplyAndSpoilsAVoid(t *testing.T) {
+	for err, want := range map[string]string{
+		"ERR|||207^internal|E||||not charged": `,"errors":["207^internal E not charged"]`, "ERR||||F": `,"errors":["F"]`, "ERR|^^^207": `,"errors":["^^^207"]`,
+		"ERR|||207|W": "", "ERR|||0|I": "", "ERR|||0^accepted": "", "ERR|^^^0": "", "ERR|": "",
+	} {
+		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\r" + err + "\rZCL|c|PERFORMED\rOBX|1|ST|ref||r"))
+		if got, _ := (Question{Call: "c"}).DecodeAnswer(ack); string(got) != `{"ref":"r"`+want+"}" {
+			t.Errorf("with %s the reply is %s", err, got)
+		}
+		ack, _ = er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\r" + err + "\rZCL|c|VOID"))
+		if _, flaw := (Question{Call: "c"}).DecodeAnswer(ack); (flaw == nil) != (want == "") {
+			t.Errorf("with %s a void meets %v", err, flaw)
+		}
+	}
+}

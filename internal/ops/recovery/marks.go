@@ -20,6 +20,8 @@ import (
 // An emptyLog has no action, and no shim can speak for it.
 type emptyLog struct {
 	marked bool
+	// mayHaveCaller says that a call to its instance may have followed a forgotten one.
+	mayHaveCaller bool
 	// caller is the id of a forgotten call that one to its instance followed, or may have.
 	caller string
 }
@@ -43,7 +45,6 @@ func (s *search) checkMarks(found surveyedLog) {
 		case isEmpty && s.getsFirstCalls(in):
 			s.suspect(label+":empty", "%s", s.App.Say("its log is empty, though each {task} begins there, and nothing shows that it was idle"))
 		}
-		s.restsOnHorizon = s.restsOnHorizon || !marked && s.getsFirstActs(in)
 		if (isEmpty || mark == "") && !s.hasWordFor(label) {
 			s.unproven[label] = found.reached[label]
 		}
@@ -57,6 +58,13 @@ func (s *search) checkMarks(found surveyedLog) {
 // A stale one and the whole one of a cell that was lost earlier can be the same in every byte: see journal/logs-on-a-word.md.
 func (s *search) takeWord() (labels []string, err error) {
 	labels = slices.Sorted(maps.Keys(s.unproven))
+	var risky []string
+	for _, in := range s.scope.instances {
+		mayBeASpares := s.empty[in.Label()] != nil && s.empty[in.Label()].mayHaveCaller
+		if (s.markOf(in) == "" || mayBeASpares) && slices.Contains(labels, in.Label()) && !s.isHarmless(in.System) {
+			risky = append(risky, in.Label())
+		}
+	}
 	for _, label := range labels {
 		end := "it has no dated call of this cell"
 		if us := s.lastCallUS(label); us != 0 {
@@ -65,9 +73,13 @@ func (s *search) takeWord() (labels []string, err error) {
 		s.Say("%s: only your word shows that this log is whole; %s", label, end)
 	}
 	if len(labels) > 0 && s.Confirm != nil {
-		err = s.Confirm()
+		err = s.Confirm(risky)
 	}
 	return labels, err
+}
+
+func (s *search) isHarmless(system string) bool {
+	return !slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return !spec.Harmless && callid.System(spec.Name) == system })
 }
 
 // lastCallUS goes by the log's own clock.
@@ -76,12 +88,6 @@ func (s *search) lastCallUS(label string) (us int64) {
 		us = max(us, s.spans[file].lastUS)
 	}
 	return us
-}
-
-func (s *search) getsFirstActs(in *wire.Instance) bool {
-	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool {
-		return !spec.Harmless && s.isFirstAct(spec) && callid.System(spec.Name) == in.System
-	})
 }
 
 // hasWordFor reports whether the operator has said that the log is whole, in answer to another sign.
@@ -101,6 +107,8 @@ func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 	for _, label := range s.logsOf(callid.System(name), callid.Tenant(after.Call)) {
 		if log := s.empty[label]; log != nil && (owed || !log.marked) {
 			log.caller = after.Call
+		} else if log != nil {
+			log.mayHaveCaller = true
 		}
 	}
 }

@@ -102,6 +102,7 @@ func (s *search) checkOld() error {
 		if err != nil {
 			return err
 		}
+		s.checkOutlasting(task, lives)
 		lines := lives[len(lives)-1]
 		if s.isCovered(&lines[len(lines)-1]) || s.unfinished[task] || s.onWord[task] {
 			continue

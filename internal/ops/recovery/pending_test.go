@@ -34,6 +34,19 @@ func TestAPendingOrderIsNeitherFailedNorCalledAgainByALogThatMayBeStale(t *testi
 	}
 }
 
+func TestAPendingBillNeedsAWordThoughOnlyTheCellKnowsOfTheRelease(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	w.Offer(w.Order("owing", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	stale := w.newReplay().Logs
+	w.answer("cabinet", et.Released)
+	backup := w.Backup()
+	w.finish()
+	w.restore(backup)
+	w.wantSign("billing:pending", all(unvouched, func(r *recovery.Replay) { r.Logs = stale }))
+}
+
 func TestAPendingOrderIsNotFailedByABlankSparesLog(t *testing.T) {
 	w := newWard(t)
 	w.Offer(w.Order("pending", "bob", "saline"))
@@ -104,6 +117,21 @@ func TestAPendingBillIsNotRepeatedByABlankSparesLog(t *testing.T) {
 	w.wantSign("billing:pending", all(unvouched, w.settling, giving("billing", w.markLine("billing"))))
 	w.unfence(unvouched, w.settling)
 	w.Want("owing", "dispensed")
+}
+
+func TestAPendingBillNeedsTheOperatorsWordThoughItsReleaseIsInNoLog(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	stale := w.newReplay().Logs
+	w.Offer(w.Order("owing", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	w.answer("cabinet", et.Released)
+	backup, release := w.Backup(), w.Call("cabinet", "owing", 1)
+	w.finish()
+	w.restore(backup)
+	w.wantSign("billing:pending", all(unvouched, despite(release), despite("cabinet:pending"), despite("register:pending"), func(r *recovery.Replay) {
+		r.Logs["cabinet"], r.Logs["billing"] = stale["cabinet"], stale["billing"]
+	}))
 }
 
 func TestABillThatHasWaitedSinceTheCellBeganIsMadeOnTheOperatorsWord(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // This file holds a call's table against the types that the application declares. Some of those read or write
@@ -85,8 +86,18 @@ func sampleOf(fields []app.Field) map[string]any {
 	return sample
 }
 
+// Fields names all that a system's requests can have.
+func Fields(application *app.Definition, system string) (names []string) {
+	for index, spec := range application.Rules.Calls() {
+		if callid.System(spec.Name) == system {
+			names = append(names, namesOf(application.Shape(index).Request)...)
+		}
+	}
+	return names
+}
+
 // whatARestoreLacks warns unless the vendor is sent the call's id, and each field without which its task is rebuilt otherwise.
-func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
+func (c *callReader) whatARestoreLacks(table setting) (unsent, warnings []string) {
 	needed := []string{callField}
 	whole := sampleOf(c.shape.Request)
 	rebuilt := c.app.Rules.Rebuild(c.index, encode(whole), 0)
@@ -97,11 +108,10 @@ func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
 			needed = append(needed, name)
 		}
 	}
-	unsent := c.unnamed(needed)
-	if len(unsent) == 0 {
-		return nil
+	if unsent = c.unnamed(needed); len(unsent) == 0 {
+		return nil, nil
 	}
-	return []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
+	return unsent, []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
 }
 
 // unnamed returns those of the fields that no template so far has named.
@@ -109,15 +119,29 @@ func (c *callReader) unnamed(fields []string) []string {
 	return slices.DeleteFunc(slices.Clone(fields), func(name string) bool { return slices.Contains(c.named, name) })
 }
 
-// whatMayBeMissing warns of each optional field without which the call can't be worded.
-func (c *callReader) whatMayBeMissing(table setting, call *exchange) (warnings []string) {
-	needed := slices.AppendSeq(c.fieldsInHeaders(), call.path.fields())
-	for _, field := range c.shape.Request {
-		if !field.Required && slices.Contains(needed, field.Name) {
-			warnings = append(warnings, table.say("has the optional {%s} in its path or a header, so a call that lacks it can't be sent", field.Name))
-		}
+// A need is a field without which a setting's text can't be worded. Only a member of a body or a reply that is one field alone can be left out.
+type need struct {
+	setting
+	field string
+}
+
+func (c *callReader) noteNeeds(s setting, t template) {
+	for name := range t.fields() {
+		c.needs = append(c.needs, need{s, name})
 	}
-	return warnings
+}
+
+// checkNeeds refuses a mapping that can't word each request that it will be given. It is given no fact's if it lacks the mark of one.
+func (c *callReader) checkNeeds(call *exchange) {
+	for _, n := range c.needs {
+		i := slices.IndexFunc(c.shape.Request, func(field app.Field) bool { return field.Name == n.field })
+		if i < 0 {
+			continue
+		}
+		field := c.shape.Request[i]
+		isInAll := field.Required && (!field.NotInFacts || len(call.unsentMarks) > 0)
+		n.require(isInAll, `some requests have no {%s}, so this could not be worded: send it as a member of the body by itself, as in x = "{%[1]s}"`, n.field)
+	}
 }
 
 func (r *reader) fieldsInHeaders() (fields []string) {

@@ -1,4 +1,4 @@
-// Package events keeps what each tenant's readers are told: one event for each task, and one for each incident.
+// Package events keeps what each tenant's readers are told: one event for each task, and one or two for each incident.
 //
 // Events lie among the histories' entries, in a group for each tenant. So to add one reads nothing, and they
 // are saved, backed up and expired as entries are.
@@ -10,6 +10,7 @@
 package events
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -17,7 +18,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/homes"
-	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
@@ -33,6 +33,12 @@ type Task struct {
 	Committed      bool
 	Result, Reason string
 	AdmittedMS     int64
+	// Cell and Number are the origin of a call's id, as use.go says. A fact needs neither.
+	Cell   string
+	Number uint64
+	IsFact bool
+	// Notes may end in a comma. Only a fact's are kept, since only they say what it has done.
+	Notes []byte
 }
 
 // A Log is a cell's events.
@@ -44,13 +50,21 @@ type Log struct {
 	eras          *wire.Eras
 	shelf         *shelf.Shelf
 	homes         *homes.Homes
+	// dateOf returns a request's own date, in nanoseconds.
+	dateOf    func(request []byte) int64
+	incidents Incidents
+	// plainThroughMS is all that it has of its own to save.
+	plainThroughMS *int64
 	// value is memory, so that an event allocates none.
 	value []byte
 }
 
-// New keeps nothing of its own to save.
-func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
-	return Log{cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h}
+// New follows that state.
+func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes, dateOf func(request []byte) int64, of Incidents) Log {
+	return Log{
+		cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h,
+		dateOf: dateOf, incidents: of, plainThroughMS: &state.PlainEventsThroughMs,
+	}
 }
 
 // own stands for the log's name in what the cell stores. So a new name is that of all its events, and it
@@ -77,14 +91,11 @@ func (l *Log) Tell(task *Task) (atMS int64) {
 	if !task.Committed && (task.Result == planning.Rejected || task.Result == planning.Failed || task.Result == planning.Unexplained) {
 		m = m.Text(3, task.Result).Text(4, task.Reason)
 	}
-	l.value = m.Int(5, atMS)
+	if l.value = m.Int(5, atMS).Fixed64(11, l.useOf(task)); task.IsFact {
+		l.value = wire.Message(l.value).Bytes(12, bytes.TrimSuffix(task.Notes, []byte(",")))
+	}
 	l.tell(task.Tenant, l.value, atMS)
 	return max(atMS, 1)
-}
-
-// TellIncident adds the event of one that no other cell has told of.
-func (l *Log) TellIncident(incident *wire.Incident) {
-	l.tell(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}), incident.AtMs)
 }
 
 func (l *Log) tell(tenant string, value []byte, atMS int64) {

@@ -3,6 +3,7 @@ package instances
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -53,6 +54,41 @@ func (p *Pool) HasRoom(in *Instance) bool {
 		in.AwaitedBytes < maxOutBytes && len(in.Votes) < maxOutBytes
 }
 
+// TakesNextOf reports whether the first task of the queue should be resumed. One system must be ready for it, and none merely busy.
+// A task that needs one which is away then goes to the back of the queue, so those behind it don't wait for that system too.
+func (p *Pool) TakesNextOf(queue *wire.ParkedQueue) bool {
+	anyIsReady := len(queue.Systems) == 0
+	for i, name := range queue.Systems {
+		s := p.System(name)
+		if s == nil {
+			anyIsReady = true // Its tasks will meet a fault.
+			continue
+		}
+		switch in := p.RouteOf(queue.Tenant)[s.Index]; {
+		case p.TakesNoFact(in) && parking.OnlyFactsOwe(queue, i):
+		case p.TakesResumed(in):
+			anyIsReady = true
+		case !p.OutOfReach(in):
+			return false
+		}
+	}
+	return anyIsReady
+}
+
+// AwaitedBy returns an instance that keeps the queue's tasks waiting, or nil. If that is in reach, unsent may name the field that its mapping lacks.
+func (p *Pool) AwaitedBy(queue *wire.ParkedQueue) (_ *Instance, unsent string) {
+	for _, in := range p.RouteOf(queue.Tenant) {
+		switch i := slices.Index(queue.Systems, in.System); {
+		case i < 0:
+		case p.OutOfReach(in):
+			return in, ""
+		case p.TakesNoFact(in) && parking.OnlyFactsOwe(queue, i):
+			return in, in.Abilities.GetUnsentMark()
+		}
+	}
+	return nil, ""
+}
+
 // TakesResumed reports whether the instance has room for the call of one more task that was parked.
 func (p *Pool) TakesResumed(in *Instance) bool {
 	if in.Breaker.OnProbation() && in.Resumed > 0 {
@@ -70,14 +106,30 @@ func (p *Pool) MayDefer(s *System) bool {
 	return !p.now.IsTotal() && slices.Contains(p.now.Settings().GetDeferrable(), s.Name)
 }
 
+// MayDeferFor is MayDefer for the call of a task or of a fact. A fact's can be deferred at any system, if the cell has room for that.
+func (p *Pool) MayDeferFor(s *System, isOfFact bool) bool {
+	return isOfFact && p.now.Settings().GetMaxDeferred() > 0 || p.MayDefer(s)
+}
+
+// TakesNoFact reports whether a fact's call must wait, though the instance may take another task's.
+func (p *Pool) TakesNoFact(in *Instance) bool {
+	if in.Abilities.GetUnsentMark() != "" {
+		return true // Its shim can't say that the call is a fact's, so the system would take a credit for a charge.
+	}
+	// Facts always have a call to probe with, so theirs are spaced as deferred calls are. Tasks that can fail must not wait out those gaps.
+	return in.Breaker.OnProbation() && !p.MayDefer(in.Of) && !p.deferredProbeIsDue(in)
+}
+
 // Defers reports whether the tasks that wait for the system should be parked now.
 func (p *Pool) Defers(in *Instance) bool {
 	return !p.HasRoom(in) && (p.takesCalls(in) || p.now.IsFenced() || p.now.Ticks() >= in.Breaker.TriedTick()+ReconnectTicks)
 }
 
-// probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
-func (p *Pool) probeIsDue(in *Instance) bool {
-	if in.Breaker.IsResting(p.now.Ticks()) && p.MayDefer(in.Of) {
+func (p *Pool) probeIsDue(in *Instance) bool { return !p.MayDefer(in.Of) || p.deferredProbeIsDue(in) }
+
+// deferredProbeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
+func (p *Pool) deferredProbeIsDue(in *Instance) bool {
+	if in.Breaker.IsResting(p.now.Ticks()) {
 		return false
 	}
 	return in.InDoubt == 0 || in.Breaker.GapIsOver(p.now.Ticks())
