@@ -1,6 +1,6 @@
 # More fixes wait in a bundle
 
-Format 14 has landed as [its page](landing-format-14.md) describes it. About 90 more fixes are on the branch `mended` (581082c6), which is also in [`mended.bundle`](mended.bundle).
+Format 14 has landed as [its page](landing-format-14.md) describes it. About 80 more fixes are on the branch `mended` (581082c6), which is also in [`mended.bundle`](mended.bundle).
 They did not land, since no whole run of CI passed on one commit of them in time.
 
 ## To take them up
@@ -18,7 +18,7 @@ Then delete this page, its line in the index, and the bundle. Read `journal/mend
 | Commit | Result |
 | --- | --- |
 | a5b24192 | A whole run. The simulator's step failed, since one planted bug named a file from which its code had moved. Its fresh seeds and the first phase's other steps passed. We ended it there. |
-| 3c56347f, which mends that path | The steps were run one by one. A fresh seed failed, which was the audit's own fault, N3601. We ended the two steps of simulations, and `quick` had not ended. Every other step passed, `race` too. |
+| 3c56347f, which mends that path | The steps were run one by one. A fresh seed failed, which was the audit's own fault, N3601. We ended the two steps of simulations. `quick` failed on that seed, which the simulator had kept. Every other step passed, `race` too. |
 | 581082c6, which mends N3601 | That seed passes, and every planted bug is caught. No step was run. |
 
 ## Bugs that this build has, and that its known issues lack
